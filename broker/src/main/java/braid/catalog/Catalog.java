@@ -1,5 +1,13 @@
 package braid.catalog;
 
+import java.util.function.IntToLongFunction;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -90,6 +98,28 @@ public interface Catalog {
             return Records.encode(Recovery.class, this).checksum();
         }
 
+        /**
+         * Returns this recovery without what can have cost no change: the stamps before a shard began, and a shard that takes no
+         * changes or has kept all up to its end.
+         */
+        Recovery ofChanges(ShardMap map, IntPredicate hasNotBegun) {
+            IntToLongFunction kept = each -> {
+                ShardRange range = map.range(each);
+                if (range == null) {
+                    return hasNotBegun.test(each) ? SPARED : keptIn(each);
+                }
+                return keptIn(each) >= range.until() ? SPARED : Math.max(keptIn(each), range.since());
+            };
+            if (isRestore()) {
+                return ofAll(IntStream.range(0, restored.size()).mapToLong(kept).boxed().toList(), recordedAt, noticedIn, shift)
+                        .at(millis);
+            }
+            long own = kept.applyAsLong(shard);
+            return own == SPARED
+                    ? ofAll(List.of(SPARED), List.of(), List.of(), shift).at(millis)
+                    : new Recovery(shard, own, restored, recordedAt, noticedIn, shift, millis);
+        }
+
         public boolean isRestore() {
             return !restored.isEmpty();
         }
@@ -105,15 +135,34 @@ public interface Catalog {
 
         /** Returns the stamp up to which a shard is sure to be as it was. */
         public long keptIn(int other) {
-            return isRestore() ? restored.get(other) : other == shard ? stamp : SPARED;
+            if (isRestore()) {
+                return other < restored.size() ? restored.get(other) : SPARED;
+            }
+            return other == shard ? stamp : SPARED;
         }
     }
 
     /** Returns the cluster's random id, or 0 while it is not known. */
     long cluster();
 
-    /** Returns the number of shards, or 0 until the cluster has formed. */
-    int shards();
+    /**
+     * Returns the number of shards with which the cluster formed, or 0 until then. It fixes the slots. These shards keep the groups
+     * and intakes, also after their slots have moved.
+     */
+    int foundingShards();
+
+    /** Returns which shards have the changes. It is the same object until that changes. Any thread may ask. */
+    ShardMap shardMap();
+
+    /** Returns every shard but the catalog's, by number: the founding ones, and those of the {@link #shardMap}. */
+    default List<Integer> shardIds() {
+        return IntStream.concat(
+                        IntStream.range(0, foundingShards()),
+                        shardMap().ranges().stream().mapToInt(ShardRange::shard))
+                .distinct()
+                .boxed()
+                .toList();
+    }
 
     int nodes();
 
@@ -157,6 +206,16 @@ public interface Catalog {
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
 
+    /** Returns the same, each {@linkplain Recovery#ofChanges as it bears on changes}. */
+    default List<Recovery> recoveriesOfChanges() {
+        return recoveries().isEmpty()
+                ? List.of()
+                : all(Schema.RECOVERY, "").stream()
+                        .sorted(Comparator.comparingInt(Schema.Forced::number))
+                        .map(each -> Objects.requireNonNullElse(each.ofChanges(), each.recovery()))
+                        .toList();
+    }
+
     /** Returns the restores and recoveries that may have lost committed changes, but for earlier releases', from which groups have long gone on. */
     default Set<Recovery> losses() {
         return all(Schema.RECOVERY, "").stream()
@@ -177,6 +236,17 @@ public interface Catalog {
 
     /** Calls back after each change of this copy. */
     void onChange(Runnable listener);
+
+    /** Calls back after each change of the {@link #shardMap}. */
+    default void onShardsMoved(Runnable listener) {
+        ShardMap[] known = {shardMap()};
+        onChange(() -> {
+            if (!known[0].equals(shardMap())) {
+                known[0] = shardMap();
+                listener.run();
+            }
+        });
+    }
 
     /** Completes once this copy has all that was committed before the call, or soon fails with a retry hint. */
     CompletableFuture<Void> refresh();

@@ -1,5 +1,8 @@
 package braid.catalog;
 
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import braid.catalog.Schema.Branch;
@@ -81,6 +84,8 @@ public final class CatalogCopy implements Catalog {
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
+    private volatile ShardMap shardMap = ShardMap.NONE;
+    private boolean shardMapIsStale;
     private volatile Branch branch;
     private String historyName;
     private long savedHistoryId;
@@ -223,8 +228,13 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
-    public int shards() {
+    public int foundingShards() {
         return charter.shards();
+    }
+
+    @Override
+    public ShardMap shardMap() {
+        return shardMap;
     }
 
     @Override
@@ -537,6 +547,11 @@ public final class CatalogCopy implements Catalog {
             version = Math.max(version, fact.stamp());
         }
         news.forEach(this::index);
+        if (shardMapIsStale
+                || shardMap.ranges().isEmpty()
+                || news.stream().anyMatch(fact -> fact.key().startsWith(Schema.RANGE.prefix()))) {
+            indexRanges();
+        }
         dates.onCopyChanged(this);
     }
 
@@ -585,6 +600,7 @@ public final class CatalogCopy implements Catalog {
         slow = Set.of();
         recoveries = List.of();
         bytes = 0;
+        shardMapIsStale = true;
         countDrop();
     }
 
@@ -620,6 +636,8 @@ public final class CatalogCopy implements Catalog {
         } else if (key.startsWith(Schema.HOLDING.prefix()) && !fact.isRemoved()) {
             Holding holding = Records.decode(Holding.class, fact.value());
             holdings.put(holding.shard(), holding);
+        } else if (key.startsWith(Schema.HOLDING.prefix())) {
+            holdings.remove(Integer.parseInt(key.substring(Schema.HOLDING.prefix().length())));
         } else if (key.startsWith(Schema.FEED.prefix())) {
             if (fact.isRemoved()) {
                 countDrop();
@@ -637,6 +655,15 @@ public final class CatalogCopy implements Catalog {
                     .map(Forced::recovery)
                     .toList();
         }
+    }
+
+    private void indexRanges() {
+        Map<Integer, ShardRange> ranges = new HashMap<>();
+        ShardMap.founding(foundingShards()).ranges().forEach(range -> ranges.put(range.shard(), range));
+        all(Schema.RANGE, "").forEach(range -> ranges.put(range.shard(), range));
+        ShardMap indexed = new ShardMap(ranges.values());
+        shardMap = indexed.equals(shardMap) ? shardMap : indexed;
+        shardMapIsStale = false;
     }
 
     private void indexFeed(int id) {

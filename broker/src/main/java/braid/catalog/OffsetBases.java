@@ -9,9 +9,15 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.wire.Records;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.Stamps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * What is added to the positions of a stream to give its Kafka offsets. It follows from the catalog alone. See {@link
@@ -31,13 +37,48 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
     /** Releases up to 0.5.0 numbered the eras, and gave each so many offsets. */
     private static final long NUMBERED_ERA = 1_000_000_000_000_000L;
 
-    /** Takes the shards of one stream of the feed's first layout. */
+    /** Takes a stream of the feed's first layout. */
+    public static OffsetBases of(Catalog catalog, Feed feed, int stream) {
+        return of(
+                catalog,
+                feed,
+                catalog.recoveries().isEmpty() ? List.of() : RecoveredRanges.ofKafkaPartition(catalog, feed, stream));
+    }
+
+    /** Takes the shards whose recoveries concern such a stream. */
     public static OffsetBases of(Catalog catalog, Feed feed, Collection<Integer> shards) {
         Schema.Definition definition = catalog.definition(feed.id());
         if (definition == null) {
             throw new BraidException(ErrorCode.NOT_FOUND, "Feed '%s' has been dropped.".formatted(feed.name()));
         }
-        return of(definition.firstEra(), definition.firstOffset(), definition.lastJump(), catalog.recoveries(), shards);
+        return of(
+                definition.firstEra(),
+                definition.firstOffset(),
+                definition.lastJump(),
+                catalog.recoveriesOfChanges().stream()
+                        .map(each -> sinceBeginnings(each, catalog.shardMap()))
+                        .toList(),
+                shards);
+    }
+
+    /** Returns a recovery without the stamps before each shard's beginning, which the map may have lacked at the time. */
+    private static Recovery sinceBeginnings(Recovery recovery, ShardMap map) {
+        IntToLongFunction kept = shard -> {
+            ShardRange range = map.range(shard);
+            return Math.max(recovery.keptIn(shard), range == null ? Stamps.NONE : range.since());
+        };
+        List<Long> restored = IntStream.range(0, recovery.restored().size())
+                .mapToLong(kept)
+                .boxed()
+                .toList();
+        return new Recovery(
+                recovery.shard(),
+                restored.isEmpty() ? kept.applyAsLong(recovery.shard()) : Collections.min(restored),
+                restored,
+                recovery.recordedAt(),
+                recovery.noticedIn(),
+                recovery.shift(),
+                recovery.millis());
     }
 
     /** The numbers are those of a {@link Schema.Definition}. */
@@ -66,13 +107,18 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
         return new OffsetBases(first, own, bases);
     }
 
-    /** Returns the base of a change that was saved at a stamp, in a stream that has only this shard. */
+    /** Returns the base of a change that was saved at a stamp, in a stream that then had only this shard. */
     public long at(long stamp, int shard) {
         int era = bases.size();
-        while (era > 0 && recoveries.get(era - 1).keptIn(shard) >= stamp) {
+        while (era > 0 && keptBy(recoveries.get(era - 1), shard) >= stamp) {
             era--;
         }
         return era == 0 ? first : bases.get(era - 1);
+    }
+
+    /** A recovery of another shard is of one that had the stream earlier or later. */
+    private static long keptBy(Recovery recovery, int shard) {
+        return recovery.concerns(shard) ? recovery.keptIn(shard) : recovery.stamp();
     }
 
     /** Returns the base of the changes that are saved from now on. */

@@ -1,5 +1,10 @@
 package braid.catalog;
 
+import java.util.function.IntPredicate;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.catalog.Catalog.Recovery;
+
 import braid.config.NodeConfig;
 import braid.model.ClusterSettings;
 import braid.model.Dates;
@@ -43,6 +48,9 @@ public final class Schema {
 
     /** By shard. */
     public static final Kind<Holding> HOLDING = new Kind<>("shard/", Holding.class);
+
+    /** By shard, once it has begun. A founding shard has none until it ends. */
+    public static final Kind<ShardRange> RANGE = new Kind<>("range/", ShardRange.class);
 
     /** By feed id. */
     public static final Kind<Definition> FEED = new Kind<>("feed/", Definition.class);
@@ -306,15 +314,23 @@ public final class Schema {
      * A forced recovery of a shard from the log of one survivor.
      *
      * @param keepsAll whether release 0.6.0 took a second survivor for proof that nothing was lost
+     * @param ofChanges the recovery {@linkplain Catalog.Recovery#ofChanges as it bears on changes}, or null if that is the same
      */
     public record Forced(
-            int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket, boolean keepsAll) {
+            int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket, boolean keepsAll, Catalog.@Nullable Recovery ofChanges) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
-            this(number, recovery, survivor, missing, ticket, false);
+            this(number, recovery, survivor, missing, ticket, false, null);
         }
 
         public Forced numbered(int other) {
-            return new Forced(other, recovery, survivor, missing, ticket, keepsAll);
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges);
+        }
+
+        /** Notes how the recovery bears on changes. That follows from the map of this moment, and must not change with it. */
+        public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
+            Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
+            return new Forced(
+                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed);
         }
     }
 

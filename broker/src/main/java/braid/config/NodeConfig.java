@@ -42,6 +42,22 @@ public record NodeConfig(
     }
 
     /**
+     * Whether shards may split, merge and move. Only the catalog's leader looks at it, when a move is to be planned.
+     *
+     * @param endedStayMicros how long an ended shard stays at least. Only it can tell a writer whether it has saved a batch
+     */
+    public record Moves(boolean areOn, long endedStayMicros) {
+        /**
+         * The default. With moves, a cluster grows past its founding shards, and a new node takes writes without copying history.
+         * They are off because a move together with a loss of data has had too few random runs, and nothing is moved by load yet.
+         * Turn them on for a cluster that has outgrown its shards. See journal/moving-partitions.md.
+         */
+        public static final Moves OFF = new Moves(false, 600_000_000);
+
+        public static final Moves ON = new Moves(true, OFF.endedStayMicros);
+    }
+
+    /**
      * Sizes that users need not touch.
      *
      * @param tickMicros how long busy senders batch; 0 to let the load decide
@@ -53,6 +69,7 @@ public record NodeConfig(
      * @param catalogBytesBeforePruning the size above which the catalog drops the layouts whose changes are gone
      * @param keptFromBytesPerSecond the rate of compressed pieces from which the journal keeps its segments as history
      * @param fanOut the most nodes that a proxy sends to; at least 2, and the same on every node
+     * @param moves whether shards may split, merge and move
      */
     public record Tuning(
             long tickMicros,
@@ -65,7 +82,7 @@ public record NodeConfig(
             long headStartMicros,
             long catalogBytesBeforePruning,
             long keptFromBytesPerSecond,
-            int fanOut) {
+            int fanOut, Moves moves) {
         public static final Tuning DEFAULT =
                 new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
 
@@ -89,8 +106,7 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    48 << 20,
-                    32);
+                    48 << 20, 32, Moves.OFF);
         }
 
         public Tuning keepingFrom(long bytesPerSecond) {
@@ -104,8 +120,7 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    bytesPerSecond,
-                    fanOut);
+                    bytesPerSecond, fanOut, moves);
         }
 
         public Tuning withFanOut(int most) {
@@ -119,8 +134,12 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    keptFromBytesPerSecond,
-                    most);
+                    keptFromBytesPerSecond, most, moves);
+        }
+
+        public Tuning withMoves(Moves others) {
+            return new Tuning(tickMicros, windowBytes, windowsPerFile, pageBytes, ringBytes, historyBytesPerSecond, readersTogether,
+                    headStartMicros, catalogBytesBeforePruning, keptFromBytesPerSecond, fanOut, others);
         }
     }
 }

@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.model.SlotShards;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -44,7 +46,7 @@ final class CheckpointCheck {
         }
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         older.forEach(at -> shardsOf.put(at.stream(), new BitSet()));
-        feed.keptLayouts().forEach(layout -> feed.markShards(layout, shardsOf::get));
+        feed.keptLayouts().forEach(layout -> feed.markShards(layout, SlotShards.FOUNDING, shardsOf::get));
         return judge.confirmAll(older.stream()
                         .filter(at -> isConcerned(at, feed, shardsOf.getOrDefault(at.stream(), new BitSet())))
                         .toList())

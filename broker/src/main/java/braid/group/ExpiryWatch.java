@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.model.SlotShards;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -238,7 +240,7 @@ final class ExpiryWatch {
         HandOff next = handOffs.of(feed)
                 .next(at.stream(), Position.passed(at.position().completeStamp()));
         return new Unread(
-                Objects.requireNonNull(shares.of(at.stream(), layout).get(shard))
+                Objects.requireNonNull(shares.of(at.stream(), layout, SlotShards.FOUNDING).get(shard))
                         .partitions(),
                 at.position(),
                 at.lineage().earliestAt(),
@@ -254,7 +256,7 @@ final class ExpiryWatch {
     private static void addByShard(Feed feed, Layout layout, BitSet streams, Map<Integer, BitSet> byShard) {
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         feed.markShards(
-                layout, stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
+                layout, SlotShards.FOUNDING, stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
         shardsOf.forEach((stream, shards) -> shards.stream()
                 .forEach(shard ->
                         byShard.computeIfAbsent(shard, key -> new BitSet()).set(stream)));

@@ -145,9 +145,9 @@ public final class GroupRouter {
     }
 
     private int shards() {
-        if (context.catalog().shards() == 0) {
+        if (context.catalog().foundingShards() == 0) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster has not formed yet.");
         }
-        return context.catalog().shards();
+        return context.catalog().foundingShards();
     }
 }

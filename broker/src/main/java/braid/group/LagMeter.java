@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.model.SlotShards;
+
 import braid.catalog.OffsetBases;
 import braid.host.HeapShare;
 import braid.link.Futures;
@@ -235,7 +237,7 @@ final class LagMeter {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
         Map<Integer, PartitionSet> partitions =
-                feed.partitionsOf(place.stream, feed.layouts().get(0));
+                feed.partitionsOf(place.stream, feed.layouts().get(0), SlotShards.FOUNDING);
         step.counts += partitions.size();
         if (place.offset < 0) {
             List<CompletableFuture<Long>> older = new ArrayList<>();

@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.model.SlotShards;
+
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -63,7 +65,7 @@ final class Losses {
      */
     CompletableFuture<?> closeFeed(Shard shard, Feed feed) {
         BitSet shards = new BitSet();
-        feed.markShards(feed.layout(), stream -> shards);
+        feed.markShards(feed.layout(), SlotShards.FOUNDING, stream -> shards);
         return Futures.all(shards.stream()
                 .filter(other -> other != shard.id())
                 .mapToObj(other -> context.leaders().call(new ClosePast(other, shard.closedStamp())))

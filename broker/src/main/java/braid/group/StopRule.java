@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.model.SlotShards;
+
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.group.UncommittedWork.Abandoned;
@@ -134,7 +136,7 @@ final class StopRule {
 
     private KafkaGroup doubted(KafkaGroup group) {
         long lostAfter = lossesAfter(group.knownLoss()).stream()
-                .mapToLong(loss -> loss.keptIn(GroupRouter.shardOf(name, catalog.shards())))
+                .mapToLong(loss -> loss.keptIn(GroupRouter.shardOf(name, catalog.foundingShards())))
                 .reduce(group.lostAfter(KafkaDoubt.OPEN), Math::min);
         return lostAfter == Recovery.SPARED ? group : group.with(new KafkaDoubt(lostAfter, KafkaDoubt.OPEN));
     }
@@ -159,7 +161,7 @@ final class StopRule {
         List<Recovery> sinceAbandoned = abandoned == null ? List.of() : lossesAfter(abandoned.lastRecovery());
         BitSet shards = new BitSet();
         (feed != null ? Stream.of(feed) : topicsOf(group))
-                .forEach(each -> each.markShards(each.layout(), stream -> shards));
+                .forEach(each -> each.markShards(each.layout(), SlotShards.FOUNDING, stream -> shards));
         for (Recovery loss : uncleared) {
             long kept = shards.stream()
                     .filter(loss::concerns)
@@ -212,7 +214,7 @@ final class StopRule {
     }
 
     private boolean mayHaveTakenBackTheRecord(Recovery recovery) {
-        return losses().contains(recovery) && recovery.concerns(GroupRouter.shardOf(name, catalog.shards()));
+        return losses().contains(recovery) && recovery.concerns(GroupRouter.shardOf(name, catalog.foundingShards()));
     }
 
     private Stream<Feed> topicsOf(GroupRecord group) {

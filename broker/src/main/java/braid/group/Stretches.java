@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.model.SlotShards;
+
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOffIndex;
@@ -38,7 +40,7 @@ final class Stretches {
             if (from.completeStamp() < end) {
                 Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
                 sharesOf(feed)
-                        .of(cursor.stream(), layout)
+                        .of(cursor.stream(), layout, SlotShards.FOUNDING)
                         .forEach((shard, share) -> ahead.add(new CountMatching(
                                 shard,
                                 share.partitions(),
@@ -53,7 +55,7 @@ final class Stretches {
 
     /** Returns the shards from which a stream has its changes now. */
     Set<Integer> shardsOf(Feed feed, int stream) {
-        return sharesOf(feed).of(stream, feed.layout()).keySet();
+        return sharesOf(feed).of(stream, feed.layout(), SlotShards.FOUNDING).keySet();
     }
 
     private StreamShares sharesOf(Feed feed) {

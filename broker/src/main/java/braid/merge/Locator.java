@@ -1,5 +1,8 @@
 package braid.merge;
 
+import braid.model.ShardMap;
+import braid.model.SlotShards;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -113,7 +116,7 @@ public final class Locator {
                 return completedFuture(present);
             }
             BitSet all = new BitSet();
-            feed.markShards(feed.layout(), stream -> all);
+            feed.markShards(feed.layout(), SlotShards.FOUNDING, stream -> all);
             return ShardDates.of(context, all.stream().boxed().toList());
         });
     }
@@ -183,7 +186,7 @@ public final class Locator {
         for (View view : views) {
             for (Layout layout :
                     view.followsLayouts() ? feed.keptLayouts() : feed.layouts().subList(0, 1)) {
-                feed.partitionsOf(view.stream(), layout)
+                feed.partitionsOf(view.stream(), layout, SlotShards.FOUNDING)
                         .forEach((shard, set) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
                                 .add(set));
             }
@@ -281,13 +284,13 @@ public final class Locator {
             BitSet shards = shardsOf.apply(view.stream());
             if (view.stream() >= 0) {
                 wanted.set(view.stream());
-                shards.set(view.homeIn(feed));
+                shards.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
             } else if (view.stream() == View.WHOLE_FEED) {
-                feed.markShards(layout, stream -> shards);
+                feed.markShards(layout, SlotShards.FOUNDING, stream -> shards);
             } else {
-                shards.set(view.homeIn(feed));
+                shards.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
             }
         }
-        feed.markShards(layout, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
+        feed.markShards(layout, SlotShards.FOUNDING, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
     }
 }

@@ -127,7 +127,7 @@ public final class IsolationCheck {
             return List.of();
         }
         Catalog catalog = context.catalog();
-        return IntStream.range(0, catalog.shards())
+        return IntStream.range(0, catalog.foundingShards())
                 .filter(shard -> {
                     List<Integer> replicas = catalog.replicasOf(shard);
                     return isMostOf(

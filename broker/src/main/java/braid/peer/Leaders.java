@@ -1,5 +1,8 @@
 package braid.peer;
 
+import braid.model.ShardMap;
+import java.util.function.Function;
+
 import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.link.Dispatcher;
@@ -155,6 +158,31 @@ public final class Leaders {
         return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.isRefusal(error, ErrorCode.NOT_LEADER) ? leaderless(request.shard()) : error));
+    }
+
+    /**
+     * Asks shards by this node's map. Whenever one says {@code MOVED}, it waits for a newer map and asks anew, for a few seconds.
+     */
+    public <T> CompletableFuture<T> acrossMoves(Function<ShardMap, CompletableFuture<T>> question) {
+        return acrossMoves(question, loop.nowMicros() + CALL_MICROS);
+    }
+
+    private <T> CompletableFuture<T> acrossMoves(Function<ShardMap, CompletableFuture<T>> question, long deadline) {
+        ShardMap map = catalog.shardMap();
+        return question.apply(map)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.MOVED)
+                        ? Futures.retrying(loop, deadline - loop.nowMicros(), () -> requireOtherThan(map))
+                                .thenCompose(newer -> acrossMoves(question, deadline))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<ShardMap> requireOtherThan(ShardMap outdated) {
+        return catalog.shardMap().equals(outdated)
+                ? CompletableFuture.failedFuture(new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Some partitions are on their way to another shard. See 'braid cluster status'.",
+                        5))
+                : CompletableFuture.completedFuture(catalog.shardMap());
     }
 
     /** Sends a request to the most likely leader. */

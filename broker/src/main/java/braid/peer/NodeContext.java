@@ -44,10 +44,10 @@ public record NodeContext(
      */
     public int mergerShard(View view, Feed feed) {
         if (!isWide(view.stream())) {
-            return view.homeIn(feed);
+            return view.homeIn(feed, catalog.shardMap().now());
         }
         List<Integer> shards =
-                List.copyOf(feed.partitionsOf(view.stream(), feed.layout()).keySet());
+                List.copyOf(feed.partitionsOf(view.stream(), feed.layout(), catalog.shardMap().now()).keySet());
         return shards.get(Math.floorMod(feed.identity(), shards.size()));
     }
 
@@ -63,6 +63,6 @@ public record NodeContext(
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */
     private boolean isWide(int stream) {
-        return stream == View.WHOLE_FEED && catalog.shards() > MOST_SHARDS_IF_NARROW;
+        return stream == View.WHOLE_FEED && catalog.shardMap().now().shards().size() > MOST_SHARDS_IF_NARROW;
     }
 }

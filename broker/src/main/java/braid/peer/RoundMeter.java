@@ -114,7 +114,7 @@ public final class RoundMeter {
 
     private long suiting(Load load) {
         return BatchInterval.suiting(
-                load.plus(new Load(0, 0, (int) coldPercent, 0)), catalog.shards(), catalog.nodes());
+                load.plus(new Load(0, 0, (int) coldPercent, 0)), catalog.foundingShards(), catalog.nodes());
     }
 
     private void measure() {

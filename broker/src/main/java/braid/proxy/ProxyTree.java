@@ -40,7 +40,7 @@ final class ProxyTree {
     ProxyTree(Catalog catalog, int fanOut) {
         catalog.members()
                 .forEach(member -> zones.put(member.node(), member.card().zone()));
-        List<List<Integer>> replicas = IntStream.range(0, catalog.shards())
+        List<List<Integer>> replicas = IntStream.range(0, catalog.foundingShards())
                 .mapToObj(catalog::replicasOf)
                 .toList();
         add(cut(replicas, fanOut));

@@ -74,7 +74,7 @@ public final class Router {
     /** Throws until the cluster has formed. */
     ProxyTree tree() {
         if (tree == null) {
-            if (catalog.shards() == 0) {
+            if (catalog.foundingShards() == 0) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster is still waiting for its nodes.", 200);
             }
             tree = new ProxyTree(catalog, context.config().tuning().fanOut());
@@ -160,7 +160,7 @@ public final class Router {
     }
 
     private boolean knows(int shard) {
-        return shard >= 0 && shard < catalog.shards();
+        return shard >= 0 && shard < catalog.foundingShards();
     }
 
     private int leaderOf(int shard) {
@@ -170,7 +170,7 @@ public final class Router {
 
     private List<Route> routesToLeaders() {
         List<Route> routes = new ArrayList<>();
-        for (int shard = 0; shard < catalog.shards(); shard++) {
+        for (int shard = 0; shard < catalog.foundingShards(); shard++) {
             if (shard == 0 || !catalog.replicasOf(shard).equals(catalog.replicasOf(shard - 1))) {
                 routes.add(new Route(shard, addresses(lastIfAvoided(catalog.replicasOf(shard)))));
             }

@@ -82,7 +82,7 @@ final class ShardCloser {
     }
 
     private List<Integer> before(long stamp) {
-        return IntStream.range(0, context.catalog().shards())
+        return IntStream.range(0, context.catalog().foundingShards())
                 .filter(shard -> passed.getOrDefault(shard, 0L) < stamp)
                 .boxed()
                 .toList();

@@ -68,7 +68,7 @@ final class BatchValidator {
                 change.read(in);
                 change.validate();
                 int partition = table.partitionOf(change);
-                if (id != PartitionIds.of(table.id(), partition) || table.shardOf(partition) != batch.shard()) {
+                if (id != PartitionIds.of(table.id(), partition) || table.foundingShardOf(partition) != batch.shard()) {
                     misplaced = table;
                 }
             }

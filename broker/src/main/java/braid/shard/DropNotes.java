@@ -33,7 +33,7 @@ public final class DropNotes {
     public static CompletableFuture<?> tellAll(Leaders leaders, Catalog catalog) {
         Edition edition = catalog.edition();
         PartitionSet tables = catalog.droppedTables().ids();
-        return Futures.all(IntStream.range(0, catalog.shards())
+        return Futures.all(IntStream.range(0, catalog.foundingShards())
                 .mapToObj(shard -> leaders.call(new NoteDrops(shard, edition, tables)))
                 .toList());
     }

@@ -1,5 +1,9 @@
 package braid.shard;
 
+import braid.model.ShardMap;
+
+import braid.model.SlotShards;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -206,7 +210,7 @@ public final class LossJudge {
                 requireOutsideRecoveries(feed, view, position, lineage.withEpoch(Lineage.UNKNOWN_EPOCH));
                 return completedFuture(null);
             }
-            return Futures.all(view.partitionsAt(feed, stamp).entrySet().stream()
+            return Futures.all(view.partitionsAt(feed, catalog.shardMap(), stamp).entrySet().stream()
                             .map(part -> leaders.call(new ReadEpoch(
                                     part.getKey(),
                                     stamp,
@@ -243,13 +247,13 @@ public final class LossJudge {
         if (!view.followsLayouts() || !position.equals(Position.passed(stamp))) {
             return false;
         }
-        var before = view.partitionsAt(feed, stamp);
-        return view.partitionsAt(feed, stamp + 1).keySet().stream()
+        var before = view.partitionsAt(feed, ShardMap.founding(feed.shards()), stamp);
+        return view.partitionsAt(feed, ShardMap.founding(feed.shards()), stamp + 1).keySet().stream()
                 .anyMatch(shard -> !before.containsKey(shard) && stamp > recovery.keptIn(shard));
     }
 
     private static boolean mayHaveLost(Feed feed, View view, long stamp, Lineage lineage, Catalog.Recovery recovery) {
-        var present = view.partitionsAt(feed, stamp);
+        var present = view.partitionsAt(feed, ShardMap.founding(feed.shards()), stamp);
         if (!lineage.hasEpoch()
                 && present.entrySet().stream()
                         .anyMatch(each -> !each.getValue().isEmpty() && stamp > recovery.keptIn(each.getKey()))) {
@@ -268,11 +272,11 @@ public final class LossJudge {
             long end = layouts.get(i).since();
             if (end < stamp) {
                 BitSet earlier = new BitSet();
-                feed.markShards(layouts.get(i - 1), stream -> stream == view.stream() ? earlier : null);
+                feed.markShards(layouts.get(i - 1), SlotShards.FOUNDING, stream -> stream == view.stream() ? earlier : null);
                 if (earlier.stream().anyMatch(shard -> !vouched.get(shard) && end > recovery.keptIn(shard))) {
                     return true;
                 }
-                earlier.set(view.homeIn(feed));
+                earlier.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
                 vouched.and(earlier);
             }
         }

@@ -28,7 +28,7 @@ final class RecoveredSpans {
     private static CompletableFuture<Recovered> find(NodeContext context, FindRecovered question) {
         Catalog catalog = context.catalog();
         int shard = question.shard();
-        require(shard >= 0 && shard < catalog.shards(), "There is no shard %d.", shard);
+        require(shard >= 0 && shard < catalog.foundingShards(), "There is no shard %d.", shard);
         return catalog.refresh()
                 .thenCompose(fresh -> context.leaders().call(new ReadEraStart(shard)))
                 .thenApply(eraStart -> {

@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.model.SlotShards;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
@@ -106,7 +108,7 @@ public final class TrimNotes {
             return completedFuture(newest);
         }
         PartitionSet partitions =
-                feed.partitionsOf(View.WHOLE_FEED, feed.layout()).get(shard.id());
+                feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING).get(shard.id());
         if (partitions == null) {
             return completedFuture(newest);
         }

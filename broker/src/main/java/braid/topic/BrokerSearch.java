@@ -57,11 +57,11 @@ final class BrokerSearch {
 
     CompletableFuture<Brokers> find(FindBrokers request) {
         Catalog catalog = context.catalog();
-        if (catalog.shards() == 0) {
+        if (catalog.foundingShards() == 0) {
             throw notFormed();
         }
         List<CompletableFuture<Broker>> sections = new ArrayList<>();
-        for (int shard = 0; shard < catalog.shards(); shard += KafkaProtocol.sectionSize(catalog.shards())) {
+        for (int shard = 0; shard < catalog.foundingShards(); shard += KafkaProtocol.sectionSize(catalog.foundingShards())) {
             sections.add(firstOf(catalog.replicasOf(shard)));
         }
         List<Integer> nodes = request.client() == 0 ? List.of() : orderFor(request.client());
@@ -115,7 +115,7 @@ final class BrokerSearch {
     private List<ShardCopies> copiesOfShards(List<BrokerState> states) {
         Map<Integer, Set<Integer>> inSyncAt = new HashMap<>();
         states.forEach(state -> inSyncAt.put(state.broker().node(), new HashSet<>(state.shardsInSync())));
-        return IntStream.range(0, context.catalog().shards())
+        return IntStream.range(0, context.catalog().foundingShards())
                 .mapToObj(shard -> {
                     List<Integer> nodes = context.catalog().replicasOf(shard);
                     return new ShardCopies(

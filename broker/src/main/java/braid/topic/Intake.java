@@ -357,10 +357,10 @@ final class Intake {
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
         if (behind
-                || LossJudge.recoveriesThroughLastLoss(news, context.catalog().shards()) > 0) {
+                || LossJudge.recoveriesThroughLastLoss(news, context.catalog().foundingShards()) > 0) {
             puts.add(producers.loss(
                     uptime(),
-                    LossJudge.recoveriesThroughLastLoss(all, context.catalog().shards())));
+                    LossJudge.recoveriesThroughLastLoss(all, context.catalog().foundingShards())));
         }
         for (Round round : storedRounds()) {
             List<Batch> kept = round.batches().stream()

@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.model.SlotShards;
+
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -82,7 +84,7 @@ final class Offsets {
         this.eraStarts = eraStarts;
         this.feed = feed;
         this.stream = stream;
-        this.partitions = feed.partitionsOf(stream, feed.layouts().get(0));
+        this.partitions = feed.partitionsOf(stream, feed.layouts().get(0), SlotShards.FOUNDING);
     }
 
     static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {

@@ -205,7 +205,7 @@ final class PinnedIntake {
         List<Recovery> recoveries = catalog.recoveries();
         Put head = new Put(
                 HEAD, Put.ANY, Records.encode(Head.class, new Head(uptime, Math.max(dealtWith, recoveries.size()))));
-        int throughLoss = LossJudge.recoveriesThroughLastLoss(recoveries, catalog.shards());
+        int throughLoss = LossJudge.recoveriesThroughLastLoss(recoveries, catalog.foundingShards());
         if (throughLoss > dealtWith) {
             whenCommitted(shard.update(List.of(head, known.loss(uptime, throughLoss))), List.of(), () -> {});
             return;

@@ -103,7 +103,7 @@ final class PinnedRound {
                 throw misplaced();
             }
         });
-        if (table.shardOf(batch.stream()) != shard.id()) {
+        if (table.foundingShardOf(batch.stream()) != shard.id()) {
             throw misplaced();
         }
         return feed;

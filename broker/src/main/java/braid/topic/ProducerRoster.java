@@ -41,10 +41,10 @@ public final class ProducerRoster {
     long begin() {
         Catalog catalog = context.catalog();
         long id = ProducerIds.next(context.loop().random(), catalog);
-        int step = KafkaProtocol.sectionSize(catalog.shards());
+        int step = KafkaProtocol.sectionSize(catalog.foundingShards());
         tell(
                 context,
-                IntStream.iterate(0, shard -> shard < catalog.shards(), shard -> shard + step),
+                IntStream.iterate(0, shard -> shard < catalog.foundingShards(), shard -> shard + step),
                 new ProducerBegun(id));
         return id;
     }

@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.model.SlotShards;
+
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -33,7 +35,7 @@ final class ReplicaQueries {
                     || request.stream() >= feed.layouts().get(0).streams()) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "The feed has no such stream.");
             }
-            var partitions = feed.partitionsOf(request.stream(), feed.layouts().get(0));
+            var partitions = feed.partitionsOf(request.stream(), feed.layouts().get(0), SlotShards.FOUNDING);
             long base =
                     OffsetBases.of(context.catalog(), feed, partitions.keySet()).last();
             List<CompletableFuture<Optional<Peeked>>> shards = new ArrayList<>();

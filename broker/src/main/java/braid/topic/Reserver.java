@@ -47,7 +47,7 @@ final class Reserver {
                 change.read(in);
                 int partition = table.partitionOf(change);
                 LongStream.Builder ofShard =
-                        keys.computeIfAbsent(table.shardOf(partition), shard -> LongStream.builder());
+                        keys.computeIfAbsent(table.foundingShardOf(partition), shard -> LongStream.builder());
                 if (change.hasKey()) {
                     ofShard.add(Reservation.hashOf(PartitionIds.of(table.id(), partition), change));
                 }

@@ -42,7 +42,7 @@ final class Splitter {
 
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
     Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
-        this.open = new ByteWriter[catalog.shards()];
+        this.open = new ByteWriter[catalog.foundingShards()];
         // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
         this.partBytes = (int) (bytes / Math.max(1, open.length) * 3 / 2);
         this.catalog = catalog;
@@ -56,7 +56,7 @@ final class Splitter {
     static BitSet shardsOf(ProducerBatch batch, Catalog catalog) {
         Table table = tableOf(batch, catalog);
         BitSet shards = new BitSet();
-        check(batch, table, partition -> shards.set(table.shardOf(partition)));
+        check(batch, table, partition -> shards.set(table.foundingShardOf(partition)));
         return shards;
     }
 
@@ -94,7 +94,7 @@ final class Splitter {
             change.read(in);
             int length = in.position() - start;
             int partition = table.partitionOf(change);
-            int shard = table.shardOf(partition);
+            int shard = table.foundingShardOf(partition);
             ByteWriter out = open[shard];
             if (out == null || out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
                 end(shard);

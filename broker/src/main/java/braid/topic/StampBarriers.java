@@ -86,7 +86,7 @@ final class StampBarriers {
 
     /** Returns each shard's stamp, or none if it is silent. */
     private List<CompletableFuture<Long>> closeAll(long stamp) {
-        return IntStream.range(0, context.catalog().shards())
+        return IntStream.range(0, context.catalog().foundingShards())
                 .mapToObj(shard -> Futures.within(
                         context.loop(),
                         PATIENCE_MICROS,

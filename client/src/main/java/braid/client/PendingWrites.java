@@ -151,7 +151,7 @@ final class PendingWrites {
         results.get(0).partition = partition;
         results.get(0).destination = found;
         tableSum = found == null ? 0 : found.identity;
-        shard = found == null ? UNPLACED : found.table.shardOf(partition);
+        shard = found == null ? UNPLACED : found.table.foundingShardOf(partition);
         bytes.writeVarint(found == null ? 0 : PartitionIds.of(found.table.id(), partition));
     }
 

@@ -390,7 +390,7 @@ class WriterTest {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
                 .filter(key ->
-                        ScriptedCluster.TABLE.shardOf(ScriptedCluster.TABLE.partitionOf(Bytes.utf8(key))) == shard)
+                        ScriptedCluster.TABLE.foundingShardOf(ScriptedCluster.TABLE.partitionOf(Bytes.utf8(key))) == shard)
                 .findFirst()
                 .orElseThrow();
     }

@@ -133,7 +133,7 @@ final class TokenGuard implements Access {
 
     @Override
     public @Nullable String outage() {
-        return lease.isHeld() || context.catalog().shards() == 0
+        return lease.isHeld() || context.catalog().foundingShards() == 0
                 ? suspension.outage()
                 : lease.lapsed().getMessage();
     }
@@ -302,7 +302,7 @@ final class TokenGuard implements Access {
                             .map(shard -> withVisibleStalls(token, shard))
                             .toList(),
                     status.problems(),
-                    status.settings());
+                    status.settings(), status.moves());
         }
         return reply;
     }
@@ -330,8 +330,7 @@ final class TokenGuard implements Access {
                 shard.movingTo(),
                 shard.waitingFor(),
                 shard.stalls().stream()
-                        .filter(stalled -> token.may(Level.SEE, stalled.feed()))
-                        .toList());
+                        .filter(stalled -> token.may(Level.SEE, stalled.feed())).toList(), shard.open());
     }
 
     private Client clientOf(Link link) {

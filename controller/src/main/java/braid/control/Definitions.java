@@ -174,7 +174,7 @@ final class Definitions {
         require(request.delimiter().isEmpty(), "A table is partitioned by its producers or by a prefix, not by both.");
         int partitions = streamsOf(wanted, Limits.STREAMS);
         checkRoomForPartitions(partitions);
-        Table table = Table.createPinned(ids.nextTable(draft), request.name(), partitions, catalog.shards());
+        Table table = Table.createPinned(ids.nextTable(draft), request.name(), partitions, catalog.foundingShards());
         return feedOf(table.id(), table.name(), List.of(table), List.of(), partitions);
     }
 
@@ -195,7 +195,7 @@ final class Definitions {
                 request.name(),
                 request.partitions(),
                 request.delimiter(),
-                catalog.shards(),
+                catalog.foundingShards(),
                 streams);
         return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
     }
@@ -207,11 +207,11 @@ final class Definitions {
                         .filter(Feed::isTable)
                         .mapToLong(feed -> feed.tables().get(0).partitions())
                         .sum();
-        if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.shards()) {
+        if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The tables would have %d partitions in all, dropped ones included, and %d shards hold %d. Take fewer, or a cluster with more shards."
-                            .formatted(partitions, catalog.shards(), MAX_PARTITIONS_OF_A_SHARD * catalog.shards()));
+                            .formatted(partitions, catalog.foundingShards(), MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()));
         }
     }
 
@@ -245,7 +245,7 @@ final class Definitions {
 
     private int streamsOf(int wanted, long partitions) {
         int streams =
-                wanted != 0 ? wanted : (int) Math.max(1, Math.min(Layout.defaultStreams(catalog.shards()), partitions));
+                wanted != 0 ? wanted : (int) Math.max(1, Math.min(Layout.defaultStreams(catalog.foundingShards()), partitions));
         Layouts.checkCount(streams);
         return streams;
     }

@@ -80,7 +80,7 @@ final class Founding {
     String waitingFor() {
         if (catalog.charter().formed()) {
             return null;
-        } else if (catalog.shards() > 0) {
+        } else if (catalog.foundingShards() > 0) {
             return "The cluster is electing its first leaders, which takes every node.";
         } else if (catalog.cluster() != 0) {
             return "The cluster is waiting for its nodes: %d of %d have joined."

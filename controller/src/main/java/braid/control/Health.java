@@ -79,7 +79,7 @@ final class Health {
                 status.nodes(),
                 status.shards(),
                 problems,
-                status.settings());
+                status.settings(), status.moves());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

@@ -1,5 +1,7 @@
 package braid.control;
 
+import braid.model.SlotShards;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -51,7 +53,7 @@ final class LoadMeter {
         this.calculator = context.host().calculator();
         this.feed = feed;
         this.slots = new Slots(feed);
-        this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout());
+        this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING);
         this.windowMillis = windowSeconds * 1000L;
     }
 

@@ -1,5 +1,7 @@
 package braid.control;
 
+import braid.model.SlotShards;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -99,7 +101,7 @@ final class Pruner {
     }
 
     private CompletableFuture<List<Part>> partsOf(Feed feed) {
-        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout()).entrySet().stream()
+        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING).entrySet().stream()
                 .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
                         .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
                 .toList();

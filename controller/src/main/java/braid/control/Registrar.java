@@ -159,12 +159,12 @@ final class Registrar {
         if (catalog.cluster() == 0) {
             return editor.edit(draft -> found(draft, own.replica().members().voters()));
         }
-        if (catalog.shards() == 0) {
+        if (catalog.foundingShards() == 0) {
             return catalog.nodes() >= context.config().clusterSize() ? place() : completedFuture(null);
         }
         return pace.nextTurn().thenCompose(turn -> surveyor.surveyAll()).thenCompose(census -> {
-            IntStream.range(0, catalog.shards()).filter(census::isLed).forEach(led::set);
-            return led.cardinality() == catalog.shards() ? editor.edit(this::declareFormed) : completedFuture(null);
+            IntStream.range(0, catalog.foundingShards()).filter(census::isLed).forEach(led::set);
+            return led.cardinality() == catalog.foundingShards() ? editor.edit(this::declareFormed) : completedFuture(null);
         });
     }
 
@@ -183,7 +183,7 @@ final class Registrar {
                 .worker(PlacementPlanner.WORKER)
                 .submit(() -> ReplicaSets.place(cards, count))
                 .thenCompose(holdings -> editor.edit(draft -> {
-                    if (catalog.shards() == 0 && cards.equals(cards())) {
+                    if (catalog.foundingShards() == 0 && cards.equals(cards())) {
                         holdings.forEach(draft::put);
                         draft.put(new Charter(
                                 catalog.cluster(),
@@ -204,6 +204,6 @@ final class Registrar {
 
     private void declareFormed(Draft draft) {
         draft.put(new Charter(
-                catalog.cluster(), catalog.shards(), true, catalog.charter().epoch()));
+                catalog.cluster(), catalog.foundingShards(), true, catalog.charter().epoch()));
     }
 }

@@ -93,7 +93,7 @@ final class SettingsAdopter {
         Adopted now = catalog.get(Schema.SETTINGS, "");
         if (now == null) {
             ClusterSettings most = mostOfTheFiles(catalog, config);
-            return catalog.shards() > 0 && boundsTheUnknownFiles(most) ? most : null;
+            return catalog.foundingShards() > 0 && boundsTheUnknownFiles(most) ? most : null;
         }
         List<ClusterSettings> files = knownFiles(catalog);
         if (now.commanded() || files.size() < catalog.nodes()) {

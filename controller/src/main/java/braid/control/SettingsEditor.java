@@ -89,7 +89,7 @@ final class SettingsEditor {
                     .mapToLong(Report::historyBytes)
                     .max()
                     .orElse(0);
-            return Futures.all(IntStream.range(0, sooner ? catalog.shards() : 0)
+            return Futures.all(IntStream.range(0, sooner ? catalog.foundingShards() : 0)
                             .mapToObj(shard -> countOld(after.retentionMillis(), endsAPause, shard))
                             .toList())
                     .thenApply(counts -> new SettingsChange(

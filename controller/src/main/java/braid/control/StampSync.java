@@ -54,7 +54,7 @@ final class StampSync {
             return completedFuture(null);
         }
         lastRoundMicros = now;
-        return Futures.all(IntStream.range(0, context.catalog().shards())
+        return Futures.all(IntStream.range(0, context.catalog().foundingShards())
                         .mapToObj(shard -> ask(new ReadClosedStamp(shard)))
                         .toList())
                 .thenCompose(this::closeAtHighest);

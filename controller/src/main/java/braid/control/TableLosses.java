@@ -102,7 +102,7 @@ final class TableLosses {
 
     private CompletableFuture<Map<Integer, Long>> askEach(Function<Integer, CompletableFuture<Long>> question) {
         Map<Integer, Long> answers = new TreeMap<>();
-        return Futures.all(IntStream.range(0, catalog.shards())
+        return Futures.all(IntStream.range(0, catalog.foundingShards())
                         .boxed()
                         .filter(shard -> !silent.contains(shard))
                         .map(shard -> question.apply(shard)

@@ -111,7 +111,7 @@ final class TopicRules {
             return completedFuture(table.keyRule());
         }
         return context.leaders()
-                .call(new ReadPartitioners(table.tables().get(0).shardOf(0), table.identity()))
+                .call(new ReadPartitioners(table.tables().get(0).foundingShardOf(0), table.identity()))
                 .thenApply(inUse -> inUse.hashes().isEmpty()
                         ? KeyRule.of(Partitioner.AUTO)
                         : KeyRule.learnt(inUse.hashes().size() == 1 ? inUse.hashes() : List.of()));

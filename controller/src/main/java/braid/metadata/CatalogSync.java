@@ -260,7 +260,7 @@ public final class CatalogSync {
     /** Nodes join a new cluster in any order. In the tree of those that have, each join would give many a new parent. */
     private List<Integer> parents() {
         int size = context.config().clusterSize();
-        CatalogTree tree = catalog.shards() == 0 && context.self() < size
+        CatalogTree tree = catalog.foundingShards() == 0 && context.self() < size
                 ? CatalogTree.foreseen(catalog, size)
                 : CatalogTree.of(catalog);
         return tree.parentsOf(context.self());

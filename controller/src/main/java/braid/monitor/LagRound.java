@@ -55,7 +55,7 @@ final class LagRound {
         this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.isAllLed =
-                IntStream.range(0, context.catalog().shards()).allMatch(shard -> sighting.leaderOf(shard) != null);
+                IntStream.range(0, context.catalog().foundingShards()).allMatch(shard -> sighting.leaderOf(shard) != null);
         long allStreams = context.catalog().feeds().stream()
                 .mapToLong(feed -> feed.homes().size())
                 .sum();
@@ -85,7 +85,7 @@ final class LagRound {
     }
 
     private CompletableFuture<Void> measure(String name) {
-        int shard = GroupRouter.shardOf(name, Math.max(1, context.catalog().shards()));
+        int shard = GroupRouter.shardOf(name, Math.max(1, context.catalog().foundingShards()));
         Integer leader = sighting.leaderOf(shard);
         CompletableFuture<GroupStatus> status = leader == null
                 ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))

@@ -97,7 +97,7 @@ final class Reporter {
                     }
                     return new Diagnosis(
                             cluster.nodes().size(),
-                            context.catalog().shards(),
+                            context.catalog().foundingShards(),
                             measured.map(List::size).orElse(0),
                             findings,
                             TenantDoctor.heaviest(seen),

@@ -1,5 +1,7 @@
 package braid.placement;
 
+import braid.model.SlotShards;
+
 import static java.util.stream.Collectors.joining;
 
 import braid.catalog.Catalog;
@@ -99,7 +101,7 @@ public final class Assessment {
             Map<Integer, List<Integer>> streams = new HashMap<>();
             List<BitSet> shardsOf =
                     Stream.generate(BitSet::new).limit(feed.streams()).toList();
-            feed.markShards(feed.layout(), shardsOf::get);
+            feed.markShards(feed.layout(), SlotShards.FOUNDING, shardsOf::get);
             for (int stream = 0; stream < feed.streams(); stream++) {
                 shardsOf.get(stream).set(feed.homes().get(stream));
                 for (int shard : shardsOf.get(stream).stream().toArray()) {
@@ -136,8 +138,8 @@ public final class Assessment {
         }
         census.reports().forEach(report -> assess(report.node(), report.losses()));
         boolean available = catalog.charter().formed()
-                && IntStream.range(0, catalog.shards()).allMatch(this::takesWrites);
-        return new ClusterStatus(catalog.cluster(), available, healthy, nodes, shards, problems, catalog.settings());
+                && IntStream.range(0, catalog.foundingShards()).allMatch(this::takesWrites);
+        return new ClusterStatus(catalog.cluster(), available, healthy, nodes, shards, problems, catalog.settings(), RecentMoves.of(catalog));
     }
 
     private void assess(int node, Losses losses) {
@@ -213,10 +215,10 @@ public final class Assessment {
         }
         if (leader == null) {
             return new ShardStatus(
-                    shard, Replica.NO_LEADER, holding.replicas(), holding.target(), waitingFor, stalledBy(shard));
+                    shard, Replica.NO_LEADER, holding.replicas(), holding.target(), waitingFor, stalledBy(shard), catalog.shardMap().isOpen(shard));
         }
         led.merge(leader.leader(), shard == Catalog.SHARD ? 0 : 1, Integer::sum);
-        return new ShardStatus(shard, leader.leader(), holding.replicas(), holding.target(), waitingFor, List.of());
+        return new ShardStatus(shard, leader.leader(), holding.replicas(), holding.target(), waitingFor, List.of(), catalog.shardMap().isOpen(shard));
     }
 
     /** A leader may not have noticed yet that a follower is down. And a node that is silent now may only have stalled. */

@@ -92,7 +92,7 @@ public final class Ids {
         } else if (!catalog.charter().formed()) { // It may not know its shards yet, and would ask none.
             return CompletableFuture.failedFuture(justRecovered());
         }
-        return Futures.all(IntStream.range(0, catalog.shards())
+        return Futures.all(IntStream.range(0, catalog.foundingShards())
                         .mapToObj(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))
                         .toList())
                 .exceptionally(error -> {

@@ -219,7 +219,7 @@ final class RecoveryPlanner {
         if (holding == null) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "There is no shard %d: the cluster has %d, from 0.".formatted(shard, catalog.shards()));
+                    "There is no shard %d: the cluster has %d, from 0.".formatted(shard, catalog.foundingShards()));
         }
         Set<Integer> nodes = new TreeSet<>(holding.replicas());
         holding.target().stream()

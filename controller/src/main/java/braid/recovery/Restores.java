@@ -91,7 +91,7 @@ public final class Restores {
         }
         List<Recovery> doubted = catalog.recoveriesWithGroupsInDoubt();
         return new GroupDoubt(
-                IntStream.range(0, catalog.shards())
+                IntStream.range(0, catalog.foundingShards())
                         .filter(shard -> doubted.stream().anyMatch(recovery -> recovery.concerns(shard)))
                         .boxed()
                         .toList(),
@@ -142,7 +142,7 @@ public final class Restores {
     private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
         for (int shard : request.shards()) {
-            require(shard >= 0 && shard < catalog.shards(), "There is no shard %d.", shard);
+            require(shard >= 0 && shard < catalog.foundingShards(), "There is no shard %d.", shard);
         }
         CompletableFuture<Restored> recorded = askAll().thenCompose(starts -> announce(request, starts));
         return request.preview()
@@ -188,7 +188,7 @@ public final class Restores {
     }
 
     private CompletableFuture<List<LastStart>> askAll() {
-        return Futures.all(IntStream.range(0, catalog.shards())
+        return Futures.all(IntStream.range(0, catalog.foundingShards())
                 .mapToObj(shard -> context.leaders().call(new ReadLastStart(shard)))
                 .toList());
     }

@@ -147,7 +147,7 @@ class FoundingTest {
         TestCluster cluster = TestCluster.unstarted(6);
         IntStream.range(0, 6).forEach(cluster::start);
         var unused = cluster.admin.initCluster();
-        cluster.world.runUntil(() -> cluster.copy(0).shards() > 0);
+        cluster.world.runUntil(() -> cluster.copy(0).foundingShards() > 0);
         List<Fact> unformed = cluster.copy(0).factsAfter(Edition.NONE);
         cluster.await(cluster.admin.createTable("orders", 100));
         cluster.write("orders", "k", 200);

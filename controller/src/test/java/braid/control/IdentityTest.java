@@ -60,7 +60,7 @@ class IdentityTest {
                 .replicasOf(requireNonNull(cluster.copy(0).feed("orders"))
                         .tables()
                         .get(0)
-                        .shardOf(0))
+                        .foundingShardOf(0))
                 .get(0);
         IntStream.range(0, 2000).forEach(i -> cluster.write("orders", "k" + i, 1));
         int one = (stays + 1) % 3;

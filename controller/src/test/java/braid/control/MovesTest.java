@@ -179,7 +179,7 @@ class MovesTest {
         Table table = feed.tables().get(0);
         cluster.await(Futures.all(IntStream.range(0, 24_000)
                 .mapToObj(i -> "k" + i)
-                .filter(key -> table.shardOf(table.partitionOf(Bytes.utf8(key))) == 4)
+                .filter(key -> table.foundingShardOf(table.partitionOf(Bytes.utf8(key))) == 4)
                 .map(key -> cluster.client.writer().put("orders", key, "v"))
                 .toList()));
 

@@ -18,7 +18,7 @@ class StalledShardsLagTest {
         var catalog = cluster.copy(0);
         String group = IntStream.range(0, 100)
                 .mapToObj(i -> "team" + i)
-                .filter(name -> catalog.replicasOf(GroupRouter.shardOf(name, catalog.shards()))
+                .filter(name -> catalog.replicasOf(GroupRouter.shardOf(name, catalog.foundingShards()))
                         .contains(0))
                 .findFirst()
                 .orElseThrow();

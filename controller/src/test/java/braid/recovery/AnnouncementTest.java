@@ -36,7 +36,7 @@ class AnnouncementTest {
         cluster.await(cluster.admin.recordRestore());
 
         Recovery restore = cluster.copy(0).recoveries().get(0);
-        for (int shard = 0; shard < cluster.copy(0).shards(); shard++) {
+        for (int shard = 0; shard < cluster.copy(0).foundingShards(); shard++) {
             assertThat(restore.concerns(shard))
                     .isEqualTo(cluster.copy(0).replicasOf(shard).contains(3));
         }

@@ -396,7 +396,7 @@ class LostFilesTest {
     private String keyIn(int shard) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
-                .filter(key -> orders.shardOf(orders.partitionOf(Bytes.utf8(key))) == shard)
+                .filter(key -> orders.foundingShardOf(orders.partitionOf(Bytes.utf8(key))) == shard)
                 .findFirst()
                 .orElseThrow();
     }

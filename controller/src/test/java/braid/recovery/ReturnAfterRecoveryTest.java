@@ -76,7 +76,7 @@ class ReturnAfterRecoveryTest {
         cluster.host(3).restart();
         cluster.writeFile(3, "catalog", firstCopy);
         start(3);
-        assertThat(cluster.copy(3).shards()).isZero();
+        assertThat(cluster.copy(3).foundingShards()).isZero();
         try (var operator = cluster.connect(3)) {
             cluster.await(ForcedRecovery.ofAll(operator.admin()));
             // A shard's leader sends this if all clocks have gone back.

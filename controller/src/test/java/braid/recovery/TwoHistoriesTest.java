@@ -148,7 +148,7 @@ class TwoHistoriesTest {
         start(3, 4, 5);
         String key = IntStream.range(0, 100)
                 .mapToObj(i -> "later" + i)
-                .filter(each -> theirs.contains(table.shardOf(table.partitionOf(Bytes.utf8(each)))))
+                .filter(each -> theirs.contains(table.foundingShardOf(table.partitionOf(Bytes.utf8(each)))))
                 .findFirst()
                 .orElseThrow();
         cluster.await(cluster.connect(3).writer().put("orders", key, "v"));
@@ -242,7 +242,7 @@ class TwoHistoriesTest {
         begin(6);
         List<Integer> theirs = cluster.node(3).shards().replicas().shards();
         var table = cluster.copy(0).feed("orders").tables().get(0);
-        Predicate<String> isTheirs = key -> theirs.contains(table.shardOf(table.partitionOf(Bytes.utf8(key))));
+        Predicate<String> isTheirs = key -> theirs.contains(table.foundingShardOf(table.partitionOf(Bytes.utf8(key))));
         cluster.kill(3, 4, 5);
         cluster.runFor(2_000);
         cluster.await(ForcedRecovery.ofAll(cluster.admin));
@@ -697,7 +697,7 @@ class TwoHistoriesTest {
         cluster.kill(3, 4, 5);
         var table = cluster.copy(0).feed("orders").tables().get(0);
         List<String> moved = writeAfresh("moved").stream()
-                .filter(key -> cluster.copy(0).replicasOf(table.shardOf(table.partitionOf(Bytes.utf8(key)))).stream()
+                .filter(key -> cluster.copy(0).replicasOf(table.foundingShardOf(table.partitionOf(Bytes.utf8(key)))).stream()
                         .allMatch(node -> node >= 6))
                 .toList();
         assertThat(moved).isNotEmpty();

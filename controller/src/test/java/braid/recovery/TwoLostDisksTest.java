@@ -119,7 +119,7 @@ class TwoLostDisksTest {
         cluster.await(ForcedRecovery.ofAll(cluster.admin));
 
         Catalog catalog = cluster.copy(2);
-        assertThat(IntStream.range(0, catalog.shards()))
+        assertThat(IntStream.range(0, catalog.foundingShards()))
                 .allMatch(shard -> catalog.losses().stream().anyMatch(loss -> loss.concerns(shard)));
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
     }

@@ -27,7 +27,7 @@ class UnfinishedTakeoverTest {
         var table = cluster.copy(0).feed("orders").tables().get(0);
         keys = IntStream.range(0, 200)
                 .mapToObj(i -> "key" + i)
-                .filter(key -> table.shardOf(table.partitionOf(Bytes.utf8(key))) == shard)
+                .filter(key -> table.foundingShardOf(table.partitionOf(Bytes.utf8(key))) == shard)
                 .toList();
         cluster.readAll("orders"); // This commits a stamp, which followers save with the next entry.
         cluster.await(put(0));

@@ -101,7 +101,7 @@ class WayBackTest {
         restart(0, 1);
 
         cluster.await(ForcedRecovery.ofShard(admin(0), Catalog.SHARD));
-        IntStream.range(0, cluster.copy(0).shards())
+        IntStream.range(0, cluster.copy(0).foundingShards())
                 .forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin(0), shard)));
 
         cluster.await(cluster.connect(0).groups().resume("team"));

@@ -26,6 +26,8 @@ public enum ErrorCode {
     PORT_IN_USE(false),
     FOLDER_IN_USE(false),
     CLOSED(false),
+    /** A shard has ended, and its successors are the ones to ask. A batch that gets this is not saved there, and never will be. */
+    MOVED(false),
     UNAVAILABLE(true),
     NOT_LEADER(true),
     /** A writer's batch arrived before an earlier one. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity 48 random bits that tie cursors to this feed of this cluster
  * @param prefixes if not empty, the feed has only the keys that start with one of these
- * @param homes the home shard of every stream that the feed has ever had
+ * @param homes for every stream that the feed has ever had, the founding shard of its {@link #homeSlot}
  * @param layouts the committed layouts, oldest first: the feed's first, and all from {@code oldestKept} on
  * @param settled the outcome of every proposal up to this number is known here
  * @param oldestKept 0, or once old layouts have been dropped, the version from which none is missing
@@ -94,7 +94,7 @@ public record Feed(
         List<Integer> all = occupiedShards(0, shards * Table.SLOTS_PER_SHARD, occupied);
         List<Integer> homes = IntStream.range(0, streams)
                 .mapToObj(s -> table.pinned() && table.id() == id
-                        ? table.shardOf(s)
+                        ? table.foundingShardOf(s)
                         : homeAmong(layout.starts()[s], layout.endOf(s, shards), occupied, all))
                 .toList();
         return new Feed(
@@ -233,6 +233,24 @@ public record Feed(
         return tables.get(0).shards();
     }
 
+    /**
+     * Returns the slot whose shard is a stream's home. It never changes. If it can, it lies amid the stream's first slots, so
+     * that the home has some of its changes.
+     */
+    public long homeSlot(int stream) {
+        Table table = tables.get(0);
+        Layout first = layouts.get(0);
+        long lowest = homes.get(stream) * Table.SLOTS_PER_SHARD;
+        if (stream >= first.streams()) {
+            return lowest
+                    + ((Integer.toUnsignedLong(Integer.reverse(stream)) * Table.SLOTS_PER_SHARD) >>> Integer.SIZE);
+        }
+        long slot = table.pinned() && isTable()
+                ? table.slotOf(stream)
+                : (first.starts()[stream] + first.endOf(stream, shards()) - 1) / 2;
+        return Math.max(lowest, Math.min(slot, lowest + Table.SLOTS_PER_SHARD - 1));
+    }
+
     /** Returns the layouts that follow each other without a gap, up to the present one. */
     public List<Layout> keptLayouts() {
         return oldestKept == 0 ? layouts : layouts.subList(1, layouts.size());
@@ -350,20 +368,20 @@ public record Feed(
      *
      * @param shardsOf gives the set in which to mark a stream's shards, or null to leave the stream out
      */
-    public void markShards(Layout layout, IntFunction<@Nullable BitSet> shardsOf) {
+    public void markShards(Layout layout, SlotShards owners, IntFunction<@Nullable BitSet> shardsOf) {
         for (String prefix : prefixes) {
             for (Table table : tables) {
-                int partition = table.partitionOf(Bytes.utf8(prefix));
-                BitSet marked = shardsOf.apply(layout.streamOf(table.slotOf(partition)));
+                long slot = table.slotOf(table.partitionOf(Bytes.utf8(prefix)));
+                BitSet marked = shardsOf.apply(layout.streamOf(slot));
                 if (marked != null) {
-                    marked.set(table.shardOf(partition));
+                    owners.forEachIn(slot, slot + 1, (shard, from, to) -> marked.set(shard));
                 }
             }
         }
         for (int range = 0; prefixes.isEmpty() && range < layout.starts().length; range++) {
             BitSet marked = shardsOf.apply(layout.owners()[range]);
             if (marked != null) {
-                byShard(layout.starts()[range], layout.endOf(range, shards()), (shard, from, to) -> {
+                owners.forEachIn(layout.starts()[range], layout.endOf(range, shards()), (shard, from, to) -> {
                     if (!marked.get(shard)
                             && tables.stream()
                                     .anyMatch(table ->
@@ -376,17 +394,21 @@ public record Feed(
     }
 
     /** Returns, by shard, the partitions that a layout gives to a stream or another choice of {@link View#stream()}. */
-    public SortedMap<Integer, PartitionSet> partitionsOf(int stream, Layout layout) {
+    public SortedMap<Integer, PartitionSet> partitionsOf(int stream, Layout layout, SlotShards owners) {
         SortedMap<Integer, List<PartitionSet>> parts = new TreeMap<>();
         BiConsumer<Integer, PartitionSet> add = (shard, set) -> {
             if (!set.isEmpty()) {
                 parts.computeIfAbsent(shard, key -> new ArrayList<>()).add(set);
             }
         };
-        SlotRange addSlots =
+        SlotShards.Visitor addSlots =
                 (shard, from, to) -> tables.forEach(table -> add.accept(shard, table.partitionsIn(from, to)));
         BiConsumer<Table, Integer> addPartition = (table, partition) ->
-                add.accept(table.shardOf(partition), PartitionSet.of(PartitionIds.of(table.id(), partition)));
+                {
+            long slot = table.slotOf(partition);
+            owners.forEachIn(slot, slot + 1,
+                    (shard, from, to) -> add.accept(shard, PartitionSet.of(PartitionIds.of(table.id(), partition))));
+        };
         if (stream < View.WHOLE_FEED) {
             addPartition.accept(tables.get(0), View.partitionOf(stream));
         } else if (!prefixes.isEmpty()) {
@@ -400,11 +422,11 @@ public record Feed(
                 }
             }
         } else if (stream == View.WHOLE_FEED) {
-            byShard(0, shards() * Table.SLOTS_PER_SHARD, addSlots);
+            owners.forEachIn(0, shards() * Table.SLOTS_PER_SHARD, addSlots);
         } else {
             for (int range = 0; range < layout.starts().length; range++) {
                 if (layout.owners()[range] == stream) {
-                    byShard(layout.starts()[range], layout.endOf(range, shards()), addSlots);
+                    owners.forEachIn(layout.starts()[range], layout.endOf(range, shards()), addSlots);
                 }
             }
         }
@@ -442,7 +464,7 @@ public record Feed(
 
     private static List<Integer> occupiedShards(long start, long end, BiPredicate<Long, Long> occupied) {
         List<Integer> shards = new ArrayList<>();
-        byShard(start, end, (shard, from, to) -> {
+        SlotShards.FOUNDING.forEachIn(start, end, (shard, from, to) -> {
             if (occupied.test(from, to)) {
                 shards.add(shard);
             }
@@ -450,19 +472,9 @@ public record Feed(
         return shards;
     }
 
-    /** Takes some slots of one shard. */
-    private interface SlotRange {
-        void accept(int shard, long from, long to);
-    }
+    
 
-    private static void byShard(long start, long end, SlotRange each) {
-        for (long from = start; from < end; ) {
-            int shard = (int) (from / Table.SLOTS_PER_SHARD);
-            long to = Math.min(end, (shard + 1) * Table.SLOTS_PER_SHARD);
-            each.accept(shard, from, to);
-            from = to;
-        }
-    }
+    
 
     /** Returns all partitions of its tables, also those that its prefixes leave out. */
     public PartitionSet allPartitions() {

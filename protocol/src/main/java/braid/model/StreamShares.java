@@ -38,10 +38,10 @@ public final class StreamShares {
     }
 
     /** Returns a stream's shares by shard. They have the partitions of {@link Feed#partitionsOf}. */
-    public SortedMap<Integer, Share> of(int stream, Layout layout) {
+    public SortedMap<Integer, Share> of(int stream, Layout layout, SlotShards owners) {
         SortedMap<Integer, Share> shares = new TreeMap<>();
         if (feed.prefixes().isEmpty() || stream <= View.WHOLE_FEED) {
-            feed.partitionsOf(stream, layout)
+            feed.partitionsOf(stream, layout, owners)
                     .forEach((shard, set) -> shares.put(shard, new Share(set, feed.prefixes())));
             return shares;
         }
@@ -49,9 +49,7 @@ public final class StreamShares {
         for (int range = 0; range < layout.starts().length; range++) {
             if (layout.owners()[range] == stream) {
                 bySlot.subMap(layout.starts()[range], layout.endOf(range, feed.shards()))
-                        .forEach((slot, placed) -> byShard.computeIfAbsent(
-                                        (int) (slot / Table.SLOTS_PER_SHARD), shard -> new ArrayList<>())
-                                .addAll(placed));
+                        .forEach((slot, placed) -> owners.forEachIn(slot, slot + 1, (shard, from, to) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>()).addAll(placed)));
             }
         }
         byShard.forEach((shard, placed) -> shares.put(shard, shareOf(placed)));

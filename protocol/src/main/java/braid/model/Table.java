@@ -1,5 +1,7 @@
 package braid.model;
 
+import java.util.List;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.wire.Bytes;
@@ -103,7 +105,8 @@ public record Table(
         return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
     }
 
-    public int shardOf(int partition) {
+    /** Returns the shard that had a partition when the cluster formed. {@link Owners#shardOf} says which has it now. */
+    public int foundingShardOf(int partition) {
         if (evenRanges ? ranges % shards == 0 : ranges >= shards) {
             // Each range lies within a shard, which spares most of the divisions.
             return (int) Layout.shareOf(Layout.shareOf(partition, ranges, partitions), shards, ranges);
@@ -111,8 +114,11 @@ public record Table(
         return (int) (slotOf(partition) / SLOTS_PER_SHARD);
     }
 
-    /** Returns the partitions in a range of slots that lies within one shard. */
+    /** Returns the partitions in a range of slots. */
     public PartitionSet partitionsIn(long fromSlot, long toSlot) {
+        if (ranges == 0 && fromSlot < turn() && turn() < toSlot) {
+            return PartitionSet.union(List.of(partitionsIn(fromSlot, turn()), partitionsIn(turn(), toSlot)));
+        }
         long from = distanceTo(fromSlot);
         return PartitionSet.range(
                 PartitionIds.of(id, partitionsBefore(from)),

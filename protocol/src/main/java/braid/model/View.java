@@ -49,11 +49,11 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
                         .formatted(of.name(), stream));
     }
 
-    /** Returns the shard on whose replicas this view is normally merged. */
-    public int homeIn(Feed of) {
+    /** Returns the shard, among those of some stamp, on whose replicas this view is normally merged. */
+    public int homeIn(Feed of, Owners owners) {
         return stream >= 0
-                ? of.homes().get(stream)
-                : of.partitionsOf(stream, of.layout()).firstKey();
+                ? owners.shardAt(of.homeSlot(stream))
+                : of.partitionsOf(stream, of.layout(), owners).firstKey();
     }
 
     /** Returns the layout by which this view gets the changes of a stamp. */
@@ -75,10 +75,14 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
     }
 
     /** Returns by shard what is merged for a stamp. The home holds the fences, so it counts even with no partition. */
-    public SortedMap<Integer, PartitionSet> partitionsAt(Feed of, long stamp) {
-        SortedMap<Integer, PartitionSet> partitions = of.partitionsOf(stream, layoutAt(of, stamp));
+    public SortedMap<Integer, PartitionSet> partitionsAt(Feed of, ShardMap shards, long stamp) {
+        return partitionsIn(of, layoutAt(of, stamp), shards.at(stamp));
+    }
+
+    public SortedMap<Integer, PartitionSet> partitionsIn(Feed of, Layout layout, Owners owners) {
+        SortedMap<Integer, PartitionSet> partitions = of.partitionsOf(stream, layout, owners);
         if (stream >= 0) {
-            partitions.putIfAbsent(homeIn(of), PartitionSet.NONE);
+            partitions.putIfAbsent(homeIn(of, owners), PartitionSet.NONE);
         }
         return partitions;
     }

@@ -145,8 +145,30 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<NodeStatus> nodes,
             List<ShardStatus> shards,
             List<String> problems,
-            @Nullable ClusterSettings settings)
+            @Nullable ClusterSettings settings,
+            List<MoveStatus> moves)
             implements Message {}
+
+    /**
+     * A move of partitions from some shards to others. A status has those under way, and the last few, newest first.
+     *
+     * @param doneAtMs when it was done, or 0 while it is under way
+     */
+    public record MoveStatus(List<Integer> from, List<Integer> to, String reason, long doneAtMs) {}
+
+    /**
+     * Ends some adjacent shards, and begins others with equal parts of their slots. It is answered once those take the writes, and is
+     * safe to repeat with the same ticket. {@code CONFLICT} if moves are switched off, or the move was called off.
+     *
+     * @param parts how many shards follow them
+     * @param nodes the three that hold those, the preferred leader first; or empty for the least loaded replica sets
+     */
+    @Tag(1380)
+    public record MoveShards(long ticket, List<Integer> shards, int parts, List<Integer> nodes)
+            implements Request<ShardsMoved> {}
+
+    @Tag(1381)
+    public record ShardsMoved(MoveStatus move) implements Message {}
 
     /**
      * One node. The counts leave out the catalog.
@@ -179,6 +201,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param movingTo where its replicas will be after the copying that is under way, or empty
      * @param waitingFor the nodes whose replicas are down, not trusted yet, or in the way of an election
      * @param stalls without a leader, the streams that wait for it
+     * @param open whether it takes changes. Otherwise it has yet to begin, or has ended and keeps only history, groups and intakes.
      */
     public record ShardStatus(
             int shard,
@@ -186,7 +209,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<Integer> replicas,
             List<Integer> movingTo,
             List<Integer> waitingFor,
-            List<Stalled> stalls) {}
+            List<Stalled> stalls, boolean open) {}
 
     public record Stalled(String feed, List<Integer> streams) {}
 

@@ -19,7 +19,7 @@ class FeedTest {
                     new Table(random.nextInt(50, 99), "b", random.nextInt(1, 900), "", shards));
             Feed feed = Feed.create(100, 1, "f", tables, List.of(), random.nextInt(1, 70));
             for (int stream = 0; stream < feed.streams(); stream++) {
-                SortedMap<Integer, PartitionSet> owned = feed.partitionsOf(stream, feed.layout());
+                SortedMap<Integer, PartitionSet> owned = feed.partitionsOf(stream, feed.layout(), SlotShards.FOUNDING);
                 for (Table table : tables) {
                     for (int partition = 0; partition <= table.partitions(); partition++) {
                         long id = PartitionIds.of(table.id(), partition);
@@ -27,7 +27,7 @@ class FeedTest {
                         assertThat(owned.keySet().stream()
                                         .filter(shard -> owned.get(shard).contains(id))
                                         .toList())
-                                .isEqualTo(belongs ? List.of(table.shardOf(partition)) : List.of());
+                                .isEqualTo(belongs ? List.of(table.foundingShardOf(partition)) : List.of());
                     }
                 }
             }
@@ -43,11 +43,11 @@ class FeedTest {
             List<String> prefixes = random.nextBoolean() ? List.of() : List.of("one/", "other/");
             Feed feed = Feed.create(100, 1, "f", List.of(table), prefixes, random.nextInt(1, 8));
             for (int stream = 0; stream < feed.streams(); stream++) {
-                SortedMap<Integer, PartitionSet> owned = feed.partitionsOf(stream, feed.layout());
+                SortedMap<Integer, PartitionSet> owned = feed.partitionsOf(stream, feed.layout(), SlotShards.FOUNDING);
                 if (!owned.isEmpty()) {
                     assertThat(owned).containsKey(feed.homes().get(stream));
                 }
-                assertThat(feed.partitionsOf(View.WHOLE_FEED, feed.layout()))
+                assertThat(feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING))
                         .containsKey(feed.homes().get(stream));
             }
         }
@@ -56,7 +56,7 @@ class FeedTest {
     @Test
     void atTidewellAStreamDrawsOnThreeShardsWithItsHomeInTheMiddle() {
         Feed feed = Feed.create(2, 1, "f", List.of(new Table(1, "orders", 30_000, "", 96)), List.of(), 32);
-        assertThat(feed.partitionsOf(5, feed.layout()).keySet()).containsExactly(15, 16, 17);
+        assertThat(feed.partitionsOf(5, feed.layout(), SlotShards.FOUNDING).keySet()).containsExactly(15, 16, 17);
         assertThat(feed.homes().get(5)).isEqualTo(16);
     }
 

@@ -51,7 +51,7 @@ class TableTest {
             Table table = tableOf(shards, random.nextInt(1, random.nextBoolean() ? 12 : 900), random.nextInt(1, 70));
             Feed feed = Feed.create(table.id(), 1, "t", List.of(table), List.of(), random.nextInt(1, 70));
             for (int stream = 0; stream < feed.streams(); stream++) {
-                var byShard = feed.partitionsOf(stream, feed.layout());
+                var byShard = feed.partitionsOf(stream, feed.layout(), SlotShards.FOUNDING);
                 for (int partition = 0; partition < table.partitions(); partition++) {
                     long id = PartitionIds.of(table.id(), partition);
                     boolean belongs = feed.streamOf(id, 1) == stream;
@@ -59,7 +59,7 @@ class TableTest {
                             .filter(shard -> byShard.get(shard).contains(id))
                             .toList();
                     if (belongs || !found.isEmpty()) {
-                        assertThat(found).isEqualTo(belongs ? List.of(table.shardOf(partition)) : List.of());
+                        assertThat(found).isEqualTo(belongs ? List.of(table.foundingShardOf(partition)) : List.of());
                     }
                 }
             }
@@ -87,7 +87,7 @@ class TableTest {
         int[] byShard = new int[12];
         for (int id = 1; id <= 120; id++) {
             Table table = Table.create(id, "t", partitions, "", 12, streams);
-            IntStream.range(0, partitions).forEach(partition -> byShard[table.shardOf(partition)]++);
+            IntStream.range(0, partitions).forEach(partition -> byShard[table.foundingShardOf(partition)]++);
         }
         IntSummaryStatistics spread = Arrays.stream(byShard).summaryStatistics();
         assertThat(spread.getMin()).isPositive();
@@ -102,7 +102,7 @@ class TableTest {
         IntStream.range(0, 1000 * partitions).forEach(i -> keys[table.partitionOf(Bytes.utf8("key" + i))]++);
         assertThat(Arrays.stream(keys)).allMatch(count -> count > 700 && count < 1400);
         int[] byShard = new int[12];
-        IntStream.range(0, partitions).forEach(partition -> byShard[table.shardOf(partition)]++);
+        IntStream.range(0, partitions).forEach(partition -> byShard[table.foundingShardOf(partition)]++);
         assertThat(Arrays.stream(byShard)).allMatch(count -> Math.abs(count - partitions / 12) <= 1);
     }
 
@@ -127,7 +127,7 @@ class TableTest {
             int stream = random.nextInt(partitions);
             assertThat(IntStream.range(0, partitions))
                     .allMatch(each -> feed.streamOf(PartitionIds.of(table.id(), each), 1) == each);
-            assertThat(feed.partitionsOf(stream, feed.layout()))
+            assertThat(feed.partitionsOf(stream, feed.layout(), SlotShards.FOUNDING))
                     .containsOnlyKeys(feed.homes().get(stream));
         }
     }

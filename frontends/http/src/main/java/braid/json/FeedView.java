@@ -1,5 +1,7 @@
 package braid.json;
 
+import braid.model.SlotShards;
+
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
@@ -43,7 +45,7 @@ public record FeedView(
     /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
     public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
         public static StreamView of(Feed feed, int stream, StreamShares shares) {
-            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout());
+            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout(), SlotShards.FOUNDING);
             long[] bounds = PartitionSet.union(
                             byShard.values().stream().map(Share::partitions).toList())
                     .bounds();

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.model.SlotShards;
+
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
@@ -75,7 +77,7 @@ final class BatchCache {
         int recoveries = partition.numbering.recoveries();
         Map<Integer, ShardEnds> byShard =
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
-        return feed.partitionsOf(partition.stream, feed.layouts().get(0)).keySet().stream()
+        return feed.partitionsOf(partition.stream, feed.layouts().get(0), SlotShards.FOUNDING).keySet().stream()
                 .map(shard ->
                         byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
                 .toList();

@@ -54,7 +54,7 @@ final class Outbox {
         static IntakeId of(Feed feed, int partition) {
             Table table = feed.tables().get(0);
             return table.pinned()
-                    ? new IntakeId(table.shardOf(partition), true)
+                    ? new IntakeId(table.foundingShardOf(partition), true)
                     : new IntakeId(feed.homes().get(partition) / KafkaProtocol.sectionSize(feed.shards()), false);
         }
 

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.model.SlotShards;
+
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.ShardCopies;
 import java.util.BitSet;
@@ -18,7 +20,7 @@ final class PartitionReplicas {
     static List<ShardCopies> of(Feed topic, List<ShardCopies> byShard) {
         List<BitSet> shards =
                 Stream.generate(BitSet::new).limit(Topics.partitionsOf(topic)).toList();
-        topic.markShards(topic.layouts().get(0), shards::get);
+        topic.markShards(topic.layouts().get(0), SlotShards.FOUNDING, shards::get);
         return shards.stream()
                 .map(own ->
                         own.stream().mapToObj(byShard::get).min(WEAKEST_FIRST).orElse(byShard.get(0)))

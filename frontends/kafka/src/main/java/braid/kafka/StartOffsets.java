@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.model.SlotShards;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -261,7 +263,7 @@ record StartOffsets(
     /** Records that seem older than the group may then be newer. */
     private boolean isUnsure(int partition, Past past) {
         return past.since.isUnsureIn(
-                feed.partitionsOf(partition, feed.layouts().get(0)).keySet());
+                feed.partitionsOf(partition, feed.layouts().get(0), SlotShards.FOUNDING).keySet());
     }
 
     private boolean resumes(Past past, boolean hasNews) {

@@ -117,7 +117,7 @@ final class SalvageFilter {
         Table table = feed.tables().get(0);
         int partition = table.partitionOf(change);
         Recovered shard = recoveries.computeIfAbsent(
-                new FindRecovered(feed.id(), table.shardOf(partition), salvaged.lastRecovery()),
+                new FindRecovered(feed.id(), table.foundingShardOf(partition), salvaged.lastRecovery()),
                 question -> client.await(client.call(question)));
         long kept = Math.min(salvaged.keptThrough(), shard.keptThrough());
         leastKept = Math.min(leastKept, kept);

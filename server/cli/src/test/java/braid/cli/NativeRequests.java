@@ -171,7 +171,7 @@ final class NativeRequests {
         Bytes key;
         do {
             key = Bytes.utf8("k" + mutator.random.nextInt(1000));
-        } while (table.shardOf(table.partitionOf(key)) != 0);
+        } while (table.foundingShardOf(table.partitionOf(key)) != 0);
         ByteWriter out = new ByteWriter();
         if (withPartition) {
             out.writeVarint(mutator.number(List.of(PartitionIds.of(table.id(), table.partitionOf(key)))));

@@ -121,7 +121,7 @@ public final class Parts {
         encoded.clear();
         encoded.writeVarint(PartitionIds.of(table.id(), partition));
         encoded.writeRaw(change);
-        int shard = table.shardOf(partition);
+        int shard = table.foundingShardOf(partition);
         List<Part> parts = byShard.computeIfAbsent(shard, unused -> new ArrayList<>());
         if (parts.isEmpty() || parts.get(parts.size() - 1).changes.size() + encoded.size() > partBytes) {
             parts.add(new Part(feed, shard));

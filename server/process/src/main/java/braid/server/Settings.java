@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.config.NodeConfig;
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.real.Address;
@@ -37,6 +38,10 @@ public final class Settings {
     public static final Setting<List<Address>> FOUNDERS = define("cluster.founders", Values::addresses);
     public static final Setting<Integer> SIZE = define("cluster.size", Values.between(1, MAX_NODES));
     public static final Setting<Integer> SHARDS = define("cluster.shards", Values.between(1, 2 * MAX_NODES));
+    
+    /** Off by default. {@link Moves#OFF} says why, and what it gains. */
+    public static final Setting<Boolean> MOVES = define("cluster.moves", Values::flag);
+
     public static final Setting<Duration> RETENTION = define("retention", Values::positiveDuration);
     public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::sizeLimit);
     public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
@@ -109,7 +114,7 @@ public final class Settings {
                         Math.min(Tuning.DEFAULT.historyBytesPerSecond(), HISTORY_BYTES_A_CORE * cores),
                         Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores),
                         Tuning.DEFAULT.headStartMicros(),
-                        Tuning.DEFAULT.catalogBytesBeforePruning()));
+                        Tuning.DEFAULT.catalogBytesBeforePruning()).withMoves(file.get(MOVES).orElse(false) ? Moves.ON : Moves.OFF));
     }
 
     /** Returns how many of a new cluster's nodes are its founders. */

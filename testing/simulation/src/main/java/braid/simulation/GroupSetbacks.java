@@ -80,7 +80,7 @@ final class GroupSetbacks {
     static String tableIn(SimCluster cluster, int shard) {
         for (int i = 0; ; i++) {
             Table table = cluster.createTable("single" + i, 1, "");
-            if (table.shardOf(0) == shard) {
+            if (table.foundingShardOf(0) == shard) {
                 return table.name();
             }
         }

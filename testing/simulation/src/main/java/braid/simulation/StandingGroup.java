@@ -83,7 +83,7 @@ final class StandingGroup {
                         <= trimmedThrough(
                                 write.table(),
                                 write.table()
-                                        .shardOf(PartitionIds.partition(
+                                        .foundingShardOf(PartitionIds.partition(
                                                 write.position().partition()))));
     }
 

@@ -167,7 +167,7 @@ final class Veterans {
         }
 
         Outcome write(Table table, String key) {
-            int scope = kind == Kind.KAFKA ? 0 : table.shardOf(table.partitionOf(Bytes.utf8(key)));
+            int scope = kind == Kind.KAFKA ? 0 : table.foundingShardOf(table.partitionOf(Bytes.utf8(key)));
             List<String> untold = lost.keySet().stream()
                     .filter(each -> lost.getOrDefault(each, -1) == scope)
                     .toList();

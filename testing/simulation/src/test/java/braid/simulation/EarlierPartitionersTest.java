@@ -53,7 +53,7 @@ final class EarlierPartitionersTest extends Story {
         Stored stored =
                 new Stored(hashes.stream().map(hash -> new Use(hash, now, now)).toList());
         store(
-                table.tables().get(0).shardOf(0),
+                table.tables().get(0).foundingShardOf(0),
                 new Put(
                         "partitioner/" + Long.toString(table.identity(), 36),
                         Put.ANY,

@@ -276,7 +276,7 @@ final class FrontendTokenTest {
                 .toList();
         String key = IntStream.range(0, 1_000)
                 .mapToObj(i -> "key" + i)
-                .filter(each -> !replicas.get(orders.shardOf(orders.partitionOf(Bytes.utf8(each))))
+                .filter(each -> !replicas.get(orders.foundingShardOf(orders.partitionOf(Bytes.utf8(each))))
                         .containsAll(dead))
                 .findFirst()
                 .orElseThrow();

@@ -80,7 +80,7 @@ final class HttpUnsafeCursorTest extends Story {
     private String keyOfAnotherPartition() {
         for (int i = 0; ; i++) {
             int other = orders.partitionOf(Bytes.utf8("key" + i));
-            if (other != partition() && orders.shardOf(other) == 1) {
+            if (other != partition() && orders.foundingShardOf(other) == 1) {
                 return "key" + i;
             }
         }

@@ -108,7 +108,7 @@ final class IntakeOutagesTest extends Story {
     @Test
     void norDoAnotherProducersRecordsWithoutAKey() {
         var events = cluster.createTable("events", 2, "", 2);
-        int partition = events.shardOf(0) == OTHER ? 0 : 1;
+        int partition = events.foundingShardOf(0) == OTHER ? 0 : 1;
         var plain = new HandProducer(
                 cluster, cluster.newHost("plain"), "", leaderOf(OTHER).id());
         var free = new SimpleRecord(9, Bytes.utf8("free").copy());

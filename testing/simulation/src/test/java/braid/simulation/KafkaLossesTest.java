@@ -64,7 +64,7 @@ final class KafkaLossesTest extends Story {
         start(6, 2, 20, 1);
         var elsewhere = IntStream.range(0, 10)
                 .mapToObj(i -> cluster.createTable("small" + i, 1, "", 1))
-                .filter(table -> table.shardOf(0) != RECOVERED)
+                .filter(table -> table.foundingShardOf(0) != RECOVERED)
                 .findFirst()
                 .orElseThrow();
         assertThat(commitFromOutside(elsewhere.name())).isEqualTo(Errors.NONE);

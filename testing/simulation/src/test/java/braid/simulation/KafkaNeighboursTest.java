@@ -23,7 +23,7 @@ final class KafkaNeighboursTest extends Story {
         Table light = cluster.createTable("light", 20, "");
         String key = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
-                .filter(each -> light.shardOf(light.partitionOf(Bytes.utf8(each))) == 0)
+                .filter(each -> light.foundingShardOf(light.partitionOf(Bytes.utf8(each))) == 0)
                 .findFirst()
                 .orElseThrow();
         SimKafkaClient producer = client("light");

@@ -454,7 +454,7 @@ class KafkaProducersTest {
         List<Bytes> values = changes.stream().map(Change::value).toList();
         for (SimKafkaProducer producer : producers) {
             assertThat(producer.saved)
-                    .filteredOn(write -> orders.shardOf(orders.partitionOf(write.key())) != shard)
+                    .filteredOn(write -> orders.foundingShardOf(orders.partitionOf(write.key())) != shard)
                     .map(Write::value)
                     .isSubsetOf(values);
         }
@@ -741,7 +741,7 @@ class KafkaProducersTest {
     private String keyIn(int shard) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
-                .filter(key -> orders.shardOf(orders.partitionOf(Bytes.utf8(key))) == shard)
+                .filter(key -> orders.foundingShardOf(orders.partitionOf(Bytes.utf8(key))) == shard)
                 .findFirst()
                 .orElseThrow();
     }

@@ -213,7 +213,7 @@ final class KafkaWatermarksTest extends Story {
     void leaderThatIsDeposedUnawaresGivesNoOldEnd() {
         begin("");
         String key = keyOfStream(0);
-        int shard = orders.shardOf(orders.partitionOf(Bytes.utf8(key)));
+        int shard = orders.foundingShardOf(orders.partitionOf(Bytes.utf8(key)));
         assertThat(leaderOf(shard)).isSameAs(node(0));
         save(key);
         while (offsets[0] == 0) {

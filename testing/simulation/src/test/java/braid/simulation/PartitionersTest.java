@@ -173,11 +173,11 @@ final class PartitionersTest extends Story {
         List<SimNode> down = cluster.replicasOf(-1).subList(0, 2);
         String key = KEYS.stream()
                 .filter(each -> !CONTESTED.contains(each))
-                .filter(each -> !cluster.replicasOf(table.shardOf(JAVA.partitionOf(each, PARTITIONS)))
+                .filter(each -> !cluster.replicasOf(table.foundingShardOf(JAVA.partitionOf(each, PARTITIONS)))
                         .containsAll(down))
                 .findFirst()
                 .orElseThrow();
-        int node = cluster.replicasOf(table.shardOf(JAVA.partitionOf(key, PARTITIONS)))
+        int node = cluster.replicasOf(table.foundingShardOf(JAVA.partitionOf(key, PARTITIONS)))
                 .get(0)
                 .id();
         pass(1);

@@ -50,7 +50,7 @@ final class PinnedTablesTest extends Story {
         events = world.await(cluster.operator.admin().createPinnedTable("events", 2))
                 .tables()
                 .get(0);
-        assertThat(events.shardOf(1)).isEqualTo(1);
+        assertThat(events.foundingShardOf(1)).isEqualTo(1);
         client = new SimKafkaClient(cluster, cluster.newHost("producer"));
         frontend = SimNode.kafkaAddressOf(leaderOf(0).id());
         producer = newProducer();

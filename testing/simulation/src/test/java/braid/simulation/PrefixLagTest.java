@@ -47,7 +47,7 @@ class PrefixLagTest extends Story {
                     .seek("at" + done, Start.after(all.get(done - 1).cursor())));
             assertThat(lag("at" + done).changes()).isEqualTo(1_200 - done);
         }
-        leaderOf(stock.shardOf(0)).host.kill();
+        leaderOf(stock.foundingShardOf(0)).host.kill();
         pass(5);
         assertThat(lag("search").changes()).isEqualTo(1_200);
     }

@@ -46,13 +46,13 @@ class ReusedTableNameTest extends Story {
         stale = leaderOf(shard);
         key = IntStream.range(0, 1_000)
                 .mapToObj(i -> "key" + i)
-                .filter(each -> old.shardOf(old.partitionOf(Bytes.utf8(each))) == shard)
+                .filter(each -> old.foundingShardOf(old.partitionOf(Bytes.utf8(each))) == shard)
                 .findFirst()
                 .orElseThrow();
         oldPinned =
                 world.await(admin.createPinnedTable("views", SHARDS)).tables().get(0);
         pinnedPartition = IntStream.range(0, SHARDS)
-                .filter(each -> oldPinned.shardOf(each) == shard)
+                .filter(each -> oldPinned.foundingShardOf(each) == shard)
                 .findFirst()
                 .orElseThrow();
         producer = world.await(cluster.operator.call(new NewProducer())).id();

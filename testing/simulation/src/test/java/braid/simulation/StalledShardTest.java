@@ -133,7 +133,7 @@ final class StalledShardTest extends Story {
         for (int shard : shards) {
             Bytes key = IntStream.iterate(0, i -> i + 1)
                     .mapToObj(i -> Bytes.utf8("key" + i))
-                    .filter(each -> events.shardOf(events.partitionOf(each)) == shard)
+                    .filter(each -> events.foundingShardOf(events.partitionOf(each)) == shard)
                     .findFirst()
                     .orElseThrow();
             ChangeFormat.write(changes, key, Bytes.utf8(value), List.of());

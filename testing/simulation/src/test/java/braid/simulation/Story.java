@@ -119,7 +119,7 @@ abstract class Story {
     }
 
     String keyIn(int shard) {
-        return keyWhosePartition(partition -> orders.shardOf(partition) == shard);
+        return keyWhosePartition(partition -> orders.foundingShardOf(partition) == shard);
     }
 
     /** Returns a key of a stream in the feed's first layout. */

@@ -183,7 +183,7 @@ final class TrimmedStartsTest extends KafkaGroupStory {
     private static String keyOfShardOne(Table table) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "last" + i)
-                .filter(key -> table.shardOf(table.partitionOf(Bytes.utf8(key))) == 1)
+                .filter(key -> table.foundingShardOf(table.partitionOf(Bytes.utf8(key))) == 1)
                 .findFirst()
                 .orElseThrow();
     }

@@ -163,7 +163,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
             for (String name : scene.tables) {
                 Table table = client.await(client.describe(name)).tables().get(0);
                 Set<Integer> spared = IntStream.range(0, table.partitions())
-                        .filter(partition -> !recovered.contains(table.shardOf(partition)))
+                        .filter(partition -> !recovered.contains(table.foundingShardOf(partition)))
                         .boxed()
                         .collect(Collectors.toSet());
                 scene.recorder.add(new Spared(name, spared));

@@ -1,5 +1,7 @@
 package braid.simulation.check;
 
+import braid.model.ShardMap;
+
 import static braid.simulation.check.Promises.require;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -256,7 +258,7 @@ public final class Reading {
     private boolean hasGivenAway(Feed feed, BitSet shards, Position position) {
         return !shards.isEmpty()
                 && view.existsIn(feed)
-                && view.partitionsAt(feed, position.stamp()).keySet().stream().noneMatch(shards::get);
+                && view.partitionsAt(feed, ShardMap.founding(feed.shards()),  position.stamp()).keySet().stream().noneMatch(shards::get);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {

@@ -100,7 +100,7 @@ public final class Write {
     }
 
     int shard() {
-        return table.shardOf(PartitionIds.partition(partition));
+        return table.foundingShardOf(PartitionIds.partition(partition));
     }
 
     public boolean isAcknowledged() {

@@ -1,0 +1,36 @@
+package braid.catalog;
+
+import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.SlotShards;
+import java.util.List;
+import java.util.Set;
+
+/** Keeps the slots of retired shards that a restore or a forced recovery concerned. Each began an era of Kafka offsets, which lasts. */
+public final class RecoveredRanges {
+    /** By shard. */
+    public static final Kind<ShardRange> KIND = new Kind<>("recovered/", ShardRange.class);
+
+    private RecoveredRanges() {}
+
+    /** Returns every shard whose recoveries concern a slot. */
+    public static SlotShards shardsEver(Catalog catalog) {
+        ShardMap map = catalog.shardMap();
+        List<ShardRange> retired = catalog.all(KIND, "");
+        return (from, to, visitor) -> {
+            for (ShardRange range : retired) {
+                if (from < to && range.overlaps(from, to)) {
+                    visitor.accept(range.shard(), Math.max(from, range.from()), Math.min(to, range.to()));
+                }
+            }
+            map.forEachIn(from, to, visitor);
+        };
+    }
+
+    /** Returns those for a stream of a feed's first layout. */
+    public static Set<Integer> ofKafkaPartition(Catalog catalog, Feed feed, int stream) {
+        return feed.partitionsOf(stream, feed.layouts().get(0), shardsEver(catalog))
+                .keySet();
+    }
+}
