@@ -1,13 +1,5 @@
 package braid.catalog;
 
-import java.util.function.IntToLongFunction;
-import braid.model.ShardMap;
-import braid.model.ShardRange;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -19,16 +11,23 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.wire.Records;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the catalog. It may be behind, and goes back only if its {@link #history} was lost. */
@@ -111,7 +110,14 @@ public interface Catalog {
                 return keptIn(each) >= range.until() ? SPARED : Math.max(keptIn(each), range.since());
             };
             if (isRestore()) {
-                return ofAll(IntStream.range(0, restored.size()).mapToLong(kept).boxed().toList(), recordedAt, noticedIn, shift)
+                return ofAll(
+                                IntStream.range(0, restored.size())
+                                        .mapToLong(kept)
+                                        .boxed()
+                                        .toList(),
+                                recordedAt,
+                                noticedIn,
+                                shift)
                         .at(millis);
             }
             long own = kept.applyAsLong(shard);

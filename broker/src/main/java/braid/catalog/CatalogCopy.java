@@ -1,8 +1,5 @@
 package braid.catalog;
 
-import braid.model.ShardMap;
-import braid.model.ShardRange;
-
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import braid.catalog.Schema.Branch;
@@ -26,6 +23,8 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.wire.Bytes;
 import braid.wire.Records;
@@ -637,7 +636,8 @@ public final class CatalogCopy implements Catalog {
             Holding holding = Records.decode(Holding.class, fact.value());
             holdings.put(holding.shard(), holding);
         } else if (key.startsWith(Schema.HOLDING.prefix())) {
-            holdings.remove(Integer.parseInt(key.substring(Schema.HOLDING.prefix().length())));
+            holdings.remove(
+                    Integer.parseInt(key.substring(Schema.HOLDING.prefix().length())));
         } else if (key.startsWith(Schema.FEED.prefix())) {
             if (fact.isRemoved()) {
                 countDrop();

@@ -23,7 +23,8 @@ public record RangeMove(
         boolean isDecided,
         long history,
         int recoveries,
-        List<Long> endTerms, long ticket) {
+        List<Long> endTerms,
+        long ticket) {
     /** By {@link #id}, from the plan until the {@link ShardMap} has the successors. */
     public static final Kind<RangeMove> UNDER_WAY = new Kind<>("moving/", RangeMove.class);
 

@@ -1,17 +1,15 @@
 package braid.catalog;
 
-import java.util.function.IntPredicate;
-import braid.model.ShardMap;
-import braid.model.ShardRange;
-import braid.catalog.Catalog.Recovery;
-
 import braid.config.NodeConfig;
 import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Token;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -317,7 +315,13 @@ public final class Schema {
      * @param ofChanges the recovery {@linkplain Catalog.Recovery#ofChanges as it bears on changes}, or null if that is the same
      */
     public record Forced(
-            int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket, boolean keepsAll, Catalog.@Nullable Recovery ofChanges) {
+            int number,
+            Catalog.Recovery recovery,
+            int survivor,
+            List<Integer> missing,
+            long ticket,
+            boolean keepsAll,
+            Catalog.@Nullable Recovery ofChanges) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
             this(number, recovery, survivor, missing, ticket, false, null);
         }

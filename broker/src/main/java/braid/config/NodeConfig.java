@@ -82,7 +82,8 @@ public record NodeConfig(
             long headStartMicros,
             long catalogBytesBeforePruning,
             long keptFromBytesPerSecond,
-            int fanOut, Moves moves) {
+            int fanOut,
+            Moves moves) {
         public static final Tuning DEFAULT =
                 new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
 
@@ -106,7 +107,9 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    48 << 20, 32, Moves.OFF);
+                    48 << 20,
+                    32,
+                    Moves.OFF);
         }
 
         public Tuning keepingFrom(long bytesPerSecond) {
@@ -120,7 +123,9 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    bytesPerSecond, fanOut, moves);
+                    bytesPerSecond,
+                    fanOut,
+                    moves);
         }
 
         public Tuning withFanOut(int most) {
@@ -134,12 +139,25 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    keptFromBytesPerSecond, most, moves);
+                    keptFromBytesPerSecond,
+                    most,
+                    moves);
         }
 
         public Tuning withMoves(Moves others) {
-            return new Tuning(tickMicros, windowBytes, windowsPerFile, pageBytes, ringBytes, historyBytesPerSecond, readersTogether,
-                    headStartMicros, catalogBytesBeforePruning, keptFromBytesPerSecond, fanOut, others);
+            return new Tuning(
+                    tickMicros,
+                    windowBytes,
+                    windowsPerFile,
+                    pageBytes,
+                    ringBytes,
+                    historyBytesPerSecond,
+                    readersTogether,
+                    headStartMicros,
+                    catalogBytesBeforePruning,
+                    keptFromBytesPerSecond,
+                    fanOut,
+                    others);
         }
     }
 }

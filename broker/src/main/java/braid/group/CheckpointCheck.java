@@ -1,13 +1,12 @@
 package braid.group;
 
-import braid.model.SlotShards;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.model.Cursor;
 import braid.model.Feed;
+import braid.model.SlotShards;
 import braid.shard.LossJudge;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package braid.group;
 
-import braid.model.SlotShards;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -21,6 +19,7 @@ import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.StreamShares;
 import braid.model.View;
@@ -240,7 +239,8 @@ final class ExpiryWatch {
         HandOff next = handOffs.of(feed)
                 .next(at.stream(), Position.passed(at.position().completeStamp()));
         return new Unread(
-                Objects.requireNonNull(shares.of(at.stream(), layout, SlotShards.FOUNDING).get(shard))
+                Objects.requireNonNull(shares.of(at.stream(), layout, SlotShards.FOUNDING)
+                                .get(shard))
                         .partitions(),
                 at.position(),
                 at.lineage().earliestAt(),
@@ -256,7 +256,9 @@ final class ExpiryWatch {
     private static void addByShard(Feed feed, Layout layout, BitSet streams, Map<Integer, BitSet> byShard) {
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         feed.markShards(
-                layout, SlotShards.FOUNDING, stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
+                layout,
+                SlotShards.FOUNDING,
+                stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
         shardsOf.forEach((stream, shards) -> shards.stream()
                 .forEach(shard ->
                         byShard.computeIfAbsent(shard, key -> new BitSet()).set(stream)));

@@ -1,7 +1,5 @@
 package braid.group;
 
-import braid.model.SlotShards;
-
 import braid.catalog.OffsetBases;
 import braid.host.HeapShare;
 import braid.link.Futures;
@@ -12,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;

@@ -1,7 +1,5 @@
 package braid.group;
 
-import braid.model.SlotShards;
-
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,6 +12,7 @@ import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.LogPoint;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;

@@ -1,7 +1,5 @@
 package braid.group;
 
-import braid.model.SlotShards;
-
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.group.UncommittedWork.Abandoned;
@@ -9,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.SlotShards;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;

@@ -1,12 +1,11 @@
 package braid.group;
 
-import braid.model.SlotShards;
-
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOffIndex;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.model.SlotShards;
 import braid.model.StreamShares;
 import braid.model.View;
 import braid.shard.ShardProtocol.CountMatching;

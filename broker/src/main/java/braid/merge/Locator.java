@@ -1,8 +1,5 @@
 package braid.merge;
 
-import braid.model.ShardMap;
-import braid.model.SlotShards;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -15,6 +12,8 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Lineage;
 import braid.model.PartitionSet;
+import braid.model.ShardMap;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;

@@ -253,7 +253,8 @@ public final class Merger implements PageSource {
     }
 
     private void openSubscriptions() {
-        SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, context.catalog().shardMap(), end());
+        SortedMap<Integer, PartitionSet> partitions =
+                view.partitionsAt(feed, context.catalog().shardMap(), end());
         lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
         long earliestAt = lineage.at(position).earliestAt();
         int shards = partitions.size();
@@ -261,7 +262,10 @@ public final class Merger implements PageSource {
         Stretch stretch =
                 new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
         partitions.forEach((shard, set) -> {
-            Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed, context.catalog().shardMap().now())
+            Fencing fencing = view.followsLayouts()
+                            && shard
+                                    == view.homeIn(
+                                            feed, context.catalog().shardMap().now())
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
                     : null;
             ShardSubscription subscription = new ShardSubscription(

@@ -1,14 +1,12 @@
 package braid.peer;
 
-import braid.model.ShardMap;
-import java.util.function.Function;
-
 import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardMap;
 import braid.model.Words;
 import braid.peer.PeerProtocol.Guess;
 import braid.peer.PeerProtocol.PassRequest;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Guesses which node leads each shard. A wrong guess is refused, and the next replica is tried, so finding a leader

@@ -46,8 +46,9 @@ public record NodeContext(
         if (!isWide(view.stream())) {
             return view.homeIn(feed, catalog.shardMap().now());
         }
-        List<Integer> shards =
-                List.copyOf(feed.partitionsOf(view.stream(), feed.layout(), catalog.shardMap().now()).keySet());
+        List<Integer> shards = List.copyOf(feed.partitionsOf(
+                        view.stream(), feed.layout(), catalog.shardMap().now())
+                .keySet());
         return shards.get(Math.floorMod(feed.identity(), shards.size()));
     }
 

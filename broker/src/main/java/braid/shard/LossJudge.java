@@ -1,9 +1,5 @@
 package braid.shard;
 
-import braid.model.ShardMap;
-
-import braid.model.SlotShards;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -18,6 +14,8 @@ import braid.model.Layout;
 import braid.model.Lineage;
 import braid.model.LogPoint;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
@@ -272,7 +270,8 @@ public final class LossJudge {
             long end = layouts.get(i).since();
             if (end < stamp) {
                 BitSet earlier = new BitSet();
-                feed.markShards(layouts.get(i - 1), SlotShards.FOUNDING, stream -> stream == view.stream() ? earlier : null);
+                feed.markShards(
+                        layouts.get(i - 1), SlotShards.FOUNDING, stream -> stream == view.stream() ? earlier : null);
                 if (earlier.stream().anyMatch(shard -> !vouched.get(shard) && end > recovery.keptIn(shard))) {
                     return true;
                 }

@@ -1,7 +1,5 @@
 package braid.shard;
 
-import braid.model.SlotShards;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
@@ -11,6 +9,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.model.View;
@@ -107,8 +106,8 @@ public final class TrimNotes {
         if (before != null && before.through() >= end) {
             return completedFuture(newest);
         }
-        PartitionSet partitions =
-                feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING).get(shard.id());
+        PartitionSet partitions = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING)
+                .get(shard.id());
         if (partitions == null) {
             return completedFuture(newest);
         }

@@ -61,7 +61,9 @@ final class BrokerSearch {
             throw notFormed();
         }
         List<CompletableFuture<Broker>> sections = new ArrayList<>();
-        for (int shard = 0; shard < catalog.foundingShards(); shard += KafkaProtocol.sectionSize(catalog.foundingShards())) {
+        for (int shard = 0;
+                shard < catalog.foundingShards();
+                shard += KafkaProtocol.sectionSize(catalog.foundingShards())) {
             sections.add(firstOf(catalog.replicasOf(shard)));
         }
         List<Integer> nodes = request.client() == 0 ? List.of() : orderFor(request.client());

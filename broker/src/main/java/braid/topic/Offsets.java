@@ -1,7 +1,5 @@
 package braid.topic;
 
-import braid.model.SlotShards;
-
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -17,6 +15,7 @@ import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.peer.Leaders;

@@ -1,11 +1,10 @@
 package braid.topic;
 
-import braid.model.SlotShards;
-
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.History;

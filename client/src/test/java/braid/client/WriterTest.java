@@ -389,8 +389,8 @@ class WriterTest {
     private static String keyIn(int shard) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
-                .filter(key ->
-                        ScriptedCluster.TABLE.foundingShardOf(ScriptedCluster.TABLE.partitionOf(Bytes.utf8(key))) == shard)
+                .filter(key -> ScriptedCluster.TABLE.foundingShardOf(ScriptedCluster.TABLE.partitionOf(Bytes.utf8(key)))
+                        == shard)
                 .findFirst()
                 .orElseThrow();
     }

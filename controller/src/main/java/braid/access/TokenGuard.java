@@ -302,7 +302,8 @@ final class TokenGuard implements Access {
                             .map(shard -> withVisibleStalls(token, shard))
                             .toList(),
                     status.problems(),
-                    status.settings(), status.moves());
+                    status.settings(),
+                    status.moves());
         }
         return reply;
     }
@@ -330,7 +331,9 @@ final class TokenGuard implements Access {
                 shard.movingTo(),
                 shard.waitingFor(),
                 shard.stalls().stream()
-                        .filter(stalled -> token.may(Level.SEE, stalled.feed())).toList(), shard.open());
+                        .filter(stalled -> token.may(Level.SEE, stalled.feed()))
+                        .toList(),
+                shard.open());
     }
 
     private Client clientOf(Link link) {

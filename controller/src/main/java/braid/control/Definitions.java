@@ -211,7 +211,10 @@ final class Definitions {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The tables would have %d partitions in all, dropped ones included, and %d shards hold %d. Take fewer, or a cluster with more shards."
-                            .formatted(partitions, catalog.foundingShards(), MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()));
+                            .formatted(
+                                    partitions,
+                                    catalog.foundingShards(),
+                                    MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()));
         }
     }
 
@@ -244,8 +247,9 @@ final class Definitions {
     }
 
     private int streamsOf(int wanted, long partitions) {
-        int streams =
-                wanted != 0 ? wanted : (int) Math.max(1, Math.min(Layout.defaultStreams(catalog.foundingShards()), partitions));
+        int streams = wanted != 0
+                ? wanted
+                : (int) Math.max(1, Math.min(Layout.defaultStreams(catalog.foundingShards()), partitions));
         Layouts.checkCount(streams);
         return streams;
     }

@@ -79,7 +79,8 @@ final class Health {
                 status.nodes(),
                 status.shards(),
                 problems,
-                status.settings(), status.moves());
+                status.settings(),
+                status.moves());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

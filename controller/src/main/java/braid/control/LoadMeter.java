@@ -1,7 +1,5 @@
 package braid.control;
 
-import braid.model.SlotShards;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -11,6 +9,7 @@ import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
+import braid.model.SlotShards;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;

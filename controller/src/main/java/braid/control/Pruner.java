@@ -1,7 +1,5 @@
 package braid.control;
 
-import braid.model.SlotShards;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,6 +13,7 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
@@ -101,10 +100,11 @@ final class Pruner {
     }
 
     private CompletableFuture<List<Part>> partsOf(Feed feed) {
-        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING).entrySet().stream()
-                .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
-                        .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
-                .toList();
+        List<CompletableFuture<Part>> parts =
+                feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING).entrySet().stream()
+                        .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
+                                .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
+                        .toList();
         return Futures.all(parts);
     }
 

@@ -164,7 +164,9 @@ final class Registrar {
         }
         return pace.nextTurn().thenCompose(turn -> surveyor.surveyAll()).thenCompose(census -> {
             IntStream.range(0, catalog.foundingShards()).filter(census::isLed).forEach(led::set);
-            return led.cardinality() == catalog.foundingShards() ? editor.edit(this::declareFormed) : completedFuture(null);
+            return led.cardinality() == catalog.foundingShards()
+                    ? editor.edit(this::declareFormed)
+                    : completedFuture(null);
         });
     }
 
@@ -204,6 +206,9 @@ final class Registrar {
 
     private void declareFormed(Draft draft) {
         draft.put(new Charter(
-                catalog.cluster(), catalog.foundingShards(), true, catalog.charter().epoch()));
+                catalog.cluster(),
+                catalog.foundingShards(),
+                true,
+                catalog.charter().epoch()));
     }
 }

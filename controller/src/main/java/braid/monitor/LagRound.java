@@ -54,8 +54,8 @@ final class LagRound {
         this.sighting = sighting;
         this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
-        this.isAllLed =
-                IntStream.range(0, context.catalog().foundingShards()).allMatch(shard -> sighting.leaderOf(shard) != null);
+        this.isAllLed = IntStream.range(0, context.catalog().foundingShards())
+                .allMatch(shard -> sighting.leaderOf(shard) != null);
         long allStreams = context.catalog().feeds().stream()
                 .mapToLong(feed -> feed.homes().size())
                 .sum();

@@ -1,7 +1,5 @@
 package braid.placement;
 
-import braid.model.SlotShards;
-
 import static java.util.stream.Collectors.joining;
 
 import braid.catalog.Catalog;
@@ -14,6 +12,7 @@ import braid.config.NodeConfig;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Losses;
 import braid.model.Feed;
+import braid.model.SlotShards;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
@@ -139,7 +138,15 @@ public final class Assessment {
         census.reports().forEach(report -> assess(report.node(), report.losses()));
         boolean available = catalog.charter().formed()
                 && IntStream.range(0, catalog.foundingShards()).allMatch(this::takesWrites);
-        return new ClusterStatus(catalog.cluster(), available, healthy, nodes, shards, problems, catalog.settings(), RecentMoves.of(catalog));
+        return new ClusterStatus(
+                catalog.cluster(),
+                available,
+                healthy,
+                nodes,
+                shards,
+                problems,
+                catalog.settings(),
+                RecentMoves.of(catalog));
     }
 
     private void assess(int node, Losses losses) {
@@ -215,10 +222,23 @@ public final class Assessment {
         }
         if (leader == null) {
             return new ShardStatus(
-                    shard, Replica.NO_LEADER, holding.replicas(), holding.target(), waitingFor, stalledBy(shard), catalog.shardMap().isOpen(shard));
+                    shard,
+                    Replica.NO_LEADER,
+                    holding.replicas(),
+                    holding.target(),
+                    waitingFor,
+                    stalledBy(shard),
+                    catalog.shardMap().isOpen(shard));
         }
         led.merge(leader.leader(), shard == Catalog.SHARD ? 0 : 1, Integer::sum);
-        return new ShardStatus(shard, leader.leader(), holding.replicas(), holding.target(), waitingFor, List.of(), catalog.shardMap().isOpen(shard));
+        return new ShardStatus(
+                shard,
+                leader.leader(),
+                holding.replicas(),
+                holding.target(),
+                waitingFor,
+                List.of(),
+                catalog.shardMap().isOpen(shard));
     }
 
     /** A leader may not have noticed yet that a follower is down. And a node that is silent now may only have stalled. */

@@ -697,8 +697,9 @@ class TwoHistoriesTest {
         cluster.kill(3, 4, 5);
         var table = cluster.copy(0).feed("orders").tables().get(0);
         List<String> moved = writeAfresh("moved").stream()
-                .filter(key -> cluster.copy(0).replicasOf(table.foundingShardOf(table.partitionOf(Bytes.utf8(key)))).stream()
-                        .allMatch(node -> node >= 6))
+                .filter(key ->
+                        cluster.copy(0).replicasOf(table.foundingShardOf(table.partitionOf(Bytes.utf8(key)))).stream()
+                                .allMatch(node -> node >= 6))
                 .toList();
         assertThat(moved).isNotEmpty();
         cluster.runFor(2_000);

@@ -403,10 +403,11 @@ public record Feed(
         };
         SlotShards.Visitor addSlots =
                 (shard, from, to) -> tables.forEach(table -> add.accept(shard, table.partitionsIn(from, to)));
-        BiConsumer<Table, Integer> addPartition = (table, partition) ->
-                {
+        BiConsumer<Table, Integer> addPartition = (table, partition) -> {
             long slot = table.slotOf(partition);
-            owners.forEachIn(slot, slot + 1,
+            owners.forEachIn(
+                    slot,
+                    slot + 1,
                     (shard, from, to) -> add.accept(shard, PartitionSet.of(PartitionIds.of(table.id(), partition))));
         };
         if (stream < View.WHOLE_FEED) {
@@ -471,10 +472,6 @@ public record Feed(
         });
         return shards;
     }
-
-    
-
-    
 
     /** Returns all partitions of its tables, also those that its prefixes leave out. */
     public PartitionSet allPartitions() {

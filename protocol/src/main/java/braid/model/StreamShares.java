@@ -49,7 +49,11 @@ public final class StreamShares {
         for (int range = 0; range < layout.starts().length; range++) {
             if (layout.owners()[range] == stream) {
                 bySlot.subMap(layout.starts()[range], layout.endOf(range, feed.shards()))
-                        .forEach((slot, placed) -> owners.forEachIn(slot, slot + 1, (shard, from, to) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>()).addAll(placed)));
+                        .forEach((slot, placed) -> owners.forEachIn(
+                                slot,
+                                slot + 1,
+                                (shard, from, to) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
+                                        .addAll(placed)));
             }
         }
         byShard.forEach((shard, placed) -> shares.put(shard, shareOf(placed)));

@@ -1,12 +1,11 @@
 package braid.model;
 
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.wire.Bytes;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import net.jpountz.xxhash.XXHash32;
 import net.jpountz.xxhash.XXHashFactory;
 

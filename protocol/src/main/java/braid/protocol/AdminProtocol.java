@@ -209,7 +209,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<Integer> replicas,
             List<Integer> movingTo,
             List<Integer> waitingFor,
-            List<Stalled> stalls, boolean open) {}
+            List<Stalled> stalls,
+            boolean open) {}
 
     public record Stalled(String feed, List<Integer> streams) {}
 

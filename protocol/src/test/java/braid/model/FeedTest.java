@@ -56,7 +56,8 @@ class FeedTest {
     @Test
     void atTidewellAStreamDrawsOnThreeShardsWithItsHomeInTheMiddle() {
         Feed feed = Feed.create(2, 1, "f", List.of(new Table(1, "orders", 30_000, "", 96)), List.of(), 32);
-        assertThat(feed.partitionsOf(5, feed.layout(), SlotShards.FOUNDING).keySet()).containsExactly(15, 16, 17);
+        assertThat(feed.partitionsOf(5, feed.layout(), SlotShards.FOUNDING).keySet())
+                .containsExactly(15, 16, 17);
         assertThat(feed.homes().get(5)).isEqualTo(16);
     }
 

@@ -1,7 +1,5 @@
 package braid.json;
 
-import braid.model.SlotShards;
-
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
@@ -9,6 +7,7 @@ import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.SlotShards;
 import braid.model.StreamShares;
 import braid.model.StreamShares.Share;
 import braid.model.Table;

@@ -1,12 +1,11 @@
 package braid.kafka;
 
-import braid.model.SlotShards;
-
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
 import braid.model.Feed;
 import braid.model.PageReader;
+import braid.model.SlotShards;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

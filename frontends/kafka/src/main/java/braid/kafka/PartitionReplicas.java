@@ -1,8 +1,7 @@
 package braid.kafka;
 
-import braid.model.SlotShards;
-
 import braid.model.Feed;
+import braid.model.SlotShards;
 import braid.protocol.KafkaProtocol.ShardCopies;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -1,12 +1,11 @@
 package braid.kafka;
 
-import braid.model.SlotShards;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -262,8 +261,8 @@ record StartOffsets(
 
     /** Records that seem older than the group may then be newer. */
     private boolean isUnsure(int partition, Past past) {
-        return past.since.isUnsureIn(
-                feed.partitionsOf(partition, feed.layouts().get(0), SlotShards.FOUNDING).keySet());
+        return past.since.isUnsureIn(feed.partitionsOf(partition, feed.layouts().get(0), SlotShards.FOUNDING)
+                .keySet());
     }
 
     private boolean resumes(Past past, boolean hasNews) {

@@ -38,7 +38,7 @@ public final class Settings {
     public static final Setting<List<Address>> FOUNDERS = define("cluster.founders", Values::addresses);
     public static final Setting<Integer> SIZE = define("cluster.size", Values.between(1, MAX_NODES));
     public static final Setting<Integer> SHARDS = define("cluster.shards", Values.between(1, 2 * MAX_NODES));
-    
+
     /** Off by default. {@link Moves#OFF} says why, and what it gains. */
     public static final Setting<Boolean> MOVES = define("cluster.moves", Values::flag);
 
@@ -106,15 +106,18 @@ public final class Settings {
                         file.get(RETENTION_SIZE).orElse(Policy.DEFAULT.retentionBytes()),
                         file.get(REPLACE_AFTER).orElse(Policy.DEFAULT.replaceAfter())),
                 new Tuning(
-                        file.get(TICK).map(tick -> tick.toMillis() * 1000).orElse(Tuning.DEFAULT.tickMicros()),
-                        Tuning.DEFAULT.windowBytes(),
-                        Tuning.DEFAULT.windowsPerFile(),
-                        Tuning.DEFAULT.pageBytes(),
-                        file.get(RING).orElse(Tuning.DEFAULT.ringBytes()),
-                        Math.min(Tuning.DEFAULT.historyBytesPerSecond(), HISTORY_BYTES_A_CORE * cores),
-                        Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores),
-                        Tuning.DEFAULT.headStartMicros(),
-                        Tuning.DEFAULT.catalogBytesBeforePruning()).withMoves(file.get(MOVES).orElse(false) ? Moves.ON : Moves.OFF));
+                                file.get(TICK)
+                                        .map(tick -> tick.toMillis() * 1000)
+                                        .orElse(Tuning.DEFAULT.tickMicros()),
+                                Tuning.DEFAULT.windowBytes(),
+                                Tuning.DEFAULT.windowsPerFile(),
+                                Tuning.DEFAULT.pageBytes(),
+                                file.get(RING).orElse(Tuning.DEFAULT.ringBytes()),
+                                Math.min(Tuning.DEFAULT.historyBytesPerSecond(), HISTORY_BYTES_A_CORE * cores),
+                                Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores),
+                                Tuning.DEFAULT.headStartMicros(),
+                                Tuning.DEFAULT.catalogBytesBeforePruning())
+                        .withMoves(file.get(MOVES).orElse(false) ? Moves.ON : Moves.OFF));
     }
 
     /** Returns how many of a new cluster's nodes are its founders. */

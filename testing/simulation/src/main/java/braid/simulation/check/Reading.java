@@ -1,7 +1,5 @@
 package braid.simulation.check;
 
-import braid.model.ShardMap;
-
 import static braid.simulation.check.Promises.require;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -10,6 +8,7 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.View;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -258,7 +257,8 @@ public final class Reading {
     private boolean hasGivenAway(Feed feed, BitSet shards, Position position) {
         return !shards.isEmpty()
                 && view.existsIn(feed)
-                && view.partitionsAt(feed, ShardMap.founding(feed.shards()),  position.stamp()).keySet().stream().noneMatch(shards::get);
+                && view.partitionsAt(feed, ShardMap.founding(feed.shards()), position.stamp()).keySet().stream()
+                        .noneMatch(shards::get);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {
