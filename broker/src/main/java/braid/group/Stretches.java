@@ -5,6 +5,7 @@ import braid.model.Feed;
 import braid.model.HandOffIndex;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.model.SlotShards;
 import braid.model.StreamShares;
 import braid.model.View;
 import braid.shard.ShardProtocol.CountMatching;
@@ -38,7 +39,7 @@ final class Stretches {
             if (from.completeStamp() < end) {
                 Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
                 sharesOf(feed)
-                        .of(cursor.stream(), layout)
+                        .of(cursor.stream(), layout, SlotShards.FOUNDING)
                         .forEach((shard, share) -> ahead.add(new CountMatching(
                                 shard,
                                 share.partitions(),
@@ -53,7 +54,7 @@ final class Stretches {
 
     /** Returns the shards from which a stream has its changes now. */
     Set<Integer> shardsOf(Feed feed, int stream) {
-        return sharesOf(feed).of(stream, feed.layout()).keySet();
+        return sharesOf(feed).of(stream, feed.layout(), SlotShards.FOUNDING).keySet();
     }
 
     private StreamShares sharesOf(Feed feed) {
