@@ -1,6 +1,6 @@
 package braid.merge;
 
-import java.util.stream.IntStream;
+import braid.model.ShardMap;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.link.Futures;
 import braid.model.Feed;
@@ -28,11 +28,11 @@ final class CompleteSnapshots {
     }
 
     /** Call it only with a stamp that a shard has closed, since the others close it too. */
-    CompletableFuture<?> require(Feed feed,  long stamp) {
+    CompletableFuture<?> require(Feed feed, ShardMap map, long stamp) {
         Snapshot snapshot = new Snapshot(feed.tables().stream().map(Table::id).toList(), stamp);
         CompletableFuture<?> answer = answers.get(snapshot);
         if (answer == null || answer.isCompletedExceptionally()) {
-            answer = Futures.all(IntStream.range(0, feed.shards()).mapToObj(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
+            answer = Futures.all(map.at(stamp).shards().stream().map(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
                     .toList());
             answers.put(snapshot, answer);
             if (answers.size() > MOST_REMEMBERED) {

@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.model.ShardMap;
 import braid.shard.ShardProtocol.ReadEpoch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -78,7 +79,7 @@ final class SnapshotSource implements PageSource {
         CompletableFuture<Void> current = view.followsLayouts() ? catalog.refresh() : completedFuture(null);
         whenAnswered(
                 current.thenComposeAsync(fresh -> catalog.requireFeed(view.feed()), context.loop())
-                        .thenCompose(this::plan),
+                        .thenCompose(feed -> context.leaders().acrossMoves(map -> plan(feed, map))),
                 epoch -> lineage = lineage.withEpoch(epoch));
     }
 
@@ -104,7 +105,7 @@ final class SnapshotSource implements PageSource {
     }
 
     /** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
-    private CompletableFuture<Integer> plan(Feed feed) {
+    private CompletableFuture<Integer> plan(Feed feed, ShardMap map) {
         if (view.followsLayouts() && point <= feed.horizonOf(view.stream())) {
             throw feed.behindHorizon(view.stream(), context.catalog().dates());
         }
@@ -113,7 +114,7 @@ final class SnapshotSource implements PageSource {
         epochs.clear();
         List<Range> ranges = new ArrayList<>();
         List<CompletableFuture<Void>> asked = new ArrayList<>();
-        view.partitionsAt(feed, point).forEach((shard, partitions) -> {
+        view.partitionsAt(feed, map, point).forEach((shard, partitions) -> {
             long[] bounds = partitions.bounds();
             for (int i = 0; i < bounds.length; i += 2) {
                 ranges.add(new Range(shard, bounds[i], bounds[i + 1]));
@@ -128,7 +129,7 @@ final class SnapshotSource implements PageSource {
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);
         return Futures.all(asked)
-                .thenCompose(closed -> complete.require(feed, point))
+                .thenCompose(closed -> complete.require(feed, map, point))
                 .thenApply(all -> view.epochAt(
                         handOffs.of(feed),
                         Position.endOf(point),
