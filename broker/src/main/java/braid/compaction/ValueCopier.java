@@ -1,6 +1,6 @@
 package braid.compaction;
 
-import braid.upkeep.CopyPace;
+import braid.shard.CopyPace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.CopyValueFile;

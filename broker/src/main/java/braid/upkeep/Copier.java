@@ -1,5 +1,6 @@
 package braid.upkeep;
 
+import braid.shard.CopyPace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.Copies;

@@ -74,13 +74,13 @@ final class SnapshotReadingTest extends FrontendFixture {
     @Test
     void whatCannotBeDoneIsExplained() {
         curl.get(changes + "?from=snapshot").isRefusal(409, ErrorCode.CONFLICT, "--keep latest");
-        curl.send("PATCH", "/v1/tables/" + table, "{\"keep\": \"changes\"}")
+        curl.post("/v1/tables/" + table + "/set", "{\"keep\": \"changes\"}")
                 .isRefusal(400, ErrorCode.INVALID_ARGUMENT, "Force");
-        curl.send("PATCH", "/v1/tables/none", "{\"keep\": \"latest\"}").isRefusal(404, ErrorCode.NOT_FOUND, "'none'");
+        curl.post("/v1/tables/none/set", "{\"keep\": \"latest\"}").isRefusal(404, ErrorCode.NOT_FOUND, "'none'");
         }
 
     private void keepAndWrite() {
-        assertThat(curl.send("PATCH", "/v1/tables/" + table, "{\"keep\": \"latest\"}")
+        assertThat(curl.post("/v1/tables/" + table + "/set", "{\"keep\": \"latest\"}")
                         .ok()
                         .get("keep")
                         .asText())

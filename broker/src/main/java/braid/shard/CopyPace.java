@@ -1,4 +1,4 @@
-package braid.upkeep;
+package braid.shard;
 
 import braid.host.Loop;
 import java.util.concurrent.CompletableFuture;
