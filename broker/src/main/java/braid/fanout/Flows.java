@@ -5,7 +5,6 @@ import braid.host.Loop;
 import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
 import braid.model.BraidException;
-import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Page;
@@ -170,10 +169,6 @@ final class Flows {
     /** Returns how long so many bytes of history would take if everyone who is behind read alone. */
     long microsAlone(int bytes) {
         return 1_000_000L * bytes * laggards / context.config().tuning().historyBytesPerSecond();
-    }
-
-    Dates dates() {
-        return context.catalog().dates();
     }
 
     boolean areGroupsInDoubt() {

@@ -1,55 +1,85 @@
 package braid.fanout;
 
-import braid.link.Gather;
+import braid.link.Link;
+import braid.model.Dates;
 import braid.model.Page;
 import braid.peer.NodeContext;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
-/** Decides when new pages go out, and keeps count of those that go to clients. */
+/**
+ * Sends pages, and keeps count of those that go to clients. All that a link is given in one turn of the
+ * loop goes in one message. See journal/one-frame.md.
+ */
 final class PageDispatcher {
-    /** The bytes of such a page cost more than a message, and its source may be waiting for it to be taken. */
-    private static final int LARGE_PAGE_BYTES = 64 << 10;
+    /** So many bytes cost more than a message, and their source may be waiting for them to be taken. */
+    private static final int LARGE_BYTES = 64 << 10;
 
     private final NodeContext context;
-    private final Gather gather;
     private final Set<Flow> due = new LinkedHashSet<>();
+    private final Map<Link, PageBatch> batches = new HashMap<>();
+    private final List<PageBatch> unsent = new ArrayList<>();
+    private PageBatch.Content empty = new PageBatch.Content();
     private long deliveredChanges;
     private long deliveredBytes;
 
-    /** The time of the flush in progress, or 0. Reading the clock costs as much as the rest of a delivery. */
-    private long flushedAt;
+    /** When the first unsent page was added. Reading the clock costs as much as the rest of a delivery. */
+    private long unsentAt;
 
     PageDispatcher(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
         context.counters().add("delivered_changes_total", () -> deliveredChanges);
         context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }
 
+    PageBatch batchOf(Link link) {
+        return batches.computeIfAbsent(link, key -> {
+            link.onClosed(reason -> batches.remove(link));
+            return new PageBatch(link);
+        });
+    }
+
     /**
-     * Sends a flow's new page. A worker takes many streams on one connection, so waiting for the other live ones makes
-     * it one write a tick. A flow that is behind keeps no tick: nobody waits for it, and it waits for nobody.
+     * Sends a flow's new page. A relay first takes in all that has arrived with it, so that a worker's streams share a message.
+     * It waits for nothing more: the busier it is, the more arrives together.
      */
     void onPage(Flow flow, Page page, boolean trailing) {
-        if (flow.topic.relayed() && !trailing) {
-            due.add(flow);
-            gather.heard(flow);
-            if (page.weight() >= LARGE_PAGE_BYTES) {
-                flow.pump();
-            }
-        } else {
+        if (!flow.topic.relayed() || trailing || page.weight() >= LARGE_BYTES) {
             flow.pump();
+            return;
+        }
+        if (due.isEmpty()) {
+            context.loop().execute(this::pumpDue);
+        }
+        due.add(flow);
+    }
+
+    /** Adds a page to its link's next message. */
+    void deliver(Subscriber subscriber, PageBatch batch, Page page) {
+        if (unsent.isEmpty()) {
+            unsentAt = wallMicros();
+            context.loop().execute(this::sendBatches);
+        }
+        if (batch.weight() == 0) {
+            unsent.add(batch);
+        } else if (page.weight() >= LARGE_BYTES) {
+            send(batch);
+        }
+        batch.add(subscriber.id(), page, empty);
+        if (batch.weight() >= LARGE_BYTES) {
+            send(batch);
+        }
+        if (subscriber.topic.relayed()) {
+            count(subscriber, page);
         }
     }
 
-    void onDelivered(Subscriber subscriber, Page page) {
-        if (subscriber.topic.relayed()) {
-            context.counters().waits().record(page, subscriber.subscribedAt, flushedAt != 0 ? flushedAt : wallMicros());
-            deliveredChanges += page.changes();
-            deliveredBytes += page.weight();
-        }
+    void send(PageBatch batch) {
+        batch.send(context.catalog().dates());
     }
 
     /** Returns the time as stamps show it. */
@@ -57,11 +87,23 @@ final class PageDispatcher {
         return context.loop().wallMicros() + context.catalog().dates().leadMillis() * 1000;
     }
 
-    private void flush() {
+    private void pumpDue() {
         List<Flow> flows = List.copyOf(due);
         due.clear();
-        flushedAt = wallMicros();
         flows.forEach(Flow::pump);
-        flushedAt = 0;
+        sendBatches();
+    }
+
+    private void sendBatches() {
+        Dates dates = context.catalog().dates();
+        unsent.forEach(batch -> batch.send(dates));
+        unsent.clear();
+        empty = new PageBatch.Content();
+    }
+
+    private void count(Subscriber subscriber, Page page) {
+        context.counters().waits().record(page, subscriber.subscribedAt, unsentAt);
+        deliveredChanges += page.changes();
+        deliveredBytes += page.weight();
     }
 }

@@ -11,7 +11,6 @@ import braid.model.Page;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.peer.OutgoingSubscription;
-import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ final class Subscriber extends OutgoingSubscription {
     final long subscribedAt;
     final long openedAt;
     private final Flows flows;
+    private final PageBatch batch;
     private final String group;
     private final boolean hadEpoch;
     private Position position;
@@ -41,6 +41,7 @@ final class Subscriber extends OutgoingSubscription {
     Subscriber(Flows flows, Link link, Subscribe request) {
         super(link, request.id(), request.creditBytes());
         this.flows = flows;
+        this.batch = flows.dispatcher.batchOf(link);
         this.group = request.group().length() <= Limits.GROUP_NAME_CHARS ? request.group() : "";
         this.lineage = request.lineage().at(request.after());
         this.hadEpoch = lineage.hasEpoch();
@@ -127,6 +128,7 @@ final class Subscriber extends OutgoingSubscription {
     /** A group that may have been lost is given a start without an epoch, and its owner may take it for new. */
     @Override
     public void end(BraidException reason) {
+        flows.dispatcher.send(batch); // Its last pages come before its end.
         super.end(
                 reason.code() == ErrorCode.CURSOR_EXPIRED && !hadEpoch && flows.areGroupsInDoubt()
                         ? new BraidException(
@@ -182,7 +184,7 @@ final class Subscriber extends OutgoingSubscription {
         answered = true;
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
-        flows.dispatcher.onDelivered(this, page);
-        send(new Deliver(id(), page, flows.dates().shifts()), page.weight());
+        charge(page.weight());
+        flows.dispatcher.deliver(this, batch, page);
     }
 }

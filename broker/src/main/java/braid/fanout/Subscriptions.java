@@ -12,6 +12,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
+import braid.model.Page;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.IncomingSubscriptions;
@@ -70,14 +71,18 @@ public final class Subscriptions {
         dispatcher.serve(FindRecovery.class, (link, request) -> findRecovery(request.checksum()));
         dispatcher.serve(CheckCursor.class, (link, request) -> check(request));
         dispatcher.on(Subscribe.class, this::subscribe);
-        dispatcher.on(
-                Deliver.class,
-                (link, deliver) -> incomingSubscriptions.with(
-                        link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
+        dispatcher.on(Deliver.class, this::onDeliver);
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);
         catalog.onChange(this::sendReadersAwayIfSlow);
+    }
+
+    private void onDeliver(Link link, Deliver deliver) {
+        for (int i = 0; i < deliver.ids().length; i++) {
+            Page page = deliver.pages().get(i);
+            incomingSubscriptions.with(link, deliver.ids()[i], Upstream.class, up -> up.onPage(page));
+        }
     }
 
     private CompletableFuture<Described> describe(Describe request) {

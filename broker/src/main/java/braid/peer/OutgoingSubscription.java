@@ -87,13 +87,18 @@ public abstract class OutgoingSubscription {
     }
 
     protected final void send(Message message, int weight) {
+        charge(weight);
+        link.send(message);
+    }
+
+    /** Accounts for something that goes in one message with other subscriptions' data. */
+    protected final void charge(int weight) {
         credit -= weight;
         uncounted += weight;
         if (uncounted >= COUNTED_BYTES) {
             meter.accept(uncounted);
             uncounted = 0;
         }
-        link.send(message);
     }
 
     final void opened(Runnable whenBlocked, LongConsumer onSent, Runnable onClose) {

@@ -27,9 +27,12 @@ final class PageRouter {
     PageRouter(Nodes nodes) {
         this.nodes = nodes;
         nodes.dispatcher.on(Deliver.class, (link, deliver) -> {
-            Subscription subscription = byId.get(deliver.id());
-            if (subscription != null) {
-                subscription.onPage(deliver.page(), new Dates(deliver.shifts()));
+            Dates dates = new Dates(deliver.shifts());
+            for (int i = 0; i < deliver.ids().length; i++) {
+                Subscription subscription = byId.get(deliver.ids()[i]);
+                if (subscription != null) {
+                    subscription.onPage(deliver.pages().get(i), dates);
+                }
             }
         });
         nodes.dispatcher.on(Ended.class, (link, ended) -> {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * number of subscribers. It may start before a subscriber's position; {@link PageReader} skips that part.
  */
 public final class Page {
-    private static final int OVERHEAD_BYTES = 128;
+    /** What an empty page weighs. */
+    static final int OVERHEAD_BYTES = 128;
 
     /** Bits of the byte that says which of its rare parts a page has on the wire. */
     private static final int HAS_HAND_OFF = 1;
@@ -206,6 +207,12 @@ public final class Page {
     public String toString() {
         return "Page[from=%s, to=%s, handOff=%s, lineage=%s, changes=%d]"
                 .formatted(from, to, handOff, lineage, changes);
+    }
+
+    /** Writes what {@link #FIELDS} does, after its length. */
+    void writeSized(ByteWriter out) {
+        out.writeVarint(Bytes.lengthOf(encoded()));
+        FIELDS.write(out, this);
     }
 
     private List<Bytes> encoded() {

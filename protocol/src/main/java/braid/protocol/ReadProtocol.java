@@ -8,6 +8,7 @@ import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Page;
+import braid.model.PageList;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
@@ -181,25 +182,43 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** The next pages of some of a link's subscriptions, and for each page its subscription's id. */
     @Tag(37)
-    public record Deliver(int id, Page page, List<Dates.Shift> shifts) implements Message {
+    public record Deliver(int[] ids, List<Page> pages, List<Dates.Shift> shifts) implements Message {
         static final Fields<Deliver> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Deliver deliver) {
-                out.writeSigned(deliver.id);
-                Page.FIELDS.write(out, deliver.page);
+                PageList.of(deliver.pages).writeTo(out);
+                for (int id : deliver.ids) {
+                    out.writeSigned(id);
+                }
                 Records.writeList(out, Dates.Shift.class, deliver.shifts);
             }
 
             @Override
             public Deliver read(ByteReader in) {
-                return new Deliver(in.readInt(), Page.FIELDS.read(in), Records.readList(in, Dates.Shift.class));
+                PageList pages = PageList.readFrom(in);
+                int[] ids = new int[pages.size()];
+                for (int i = 0; i < ids.length; i++) {
+                    ids[i] = in.readInt();
+                }
+                return new Deliver(ids, pages, Records.readList(in, Dates.Shift.class));
             }
         };
 
+        public Deliver {
+            if (ids.length != pages.size()) {
+                throw new IllegalArgumentException("Each page needs one id");
+            }
+        }
+
+        public Deliver(int id, Page page, List<Dates.Shift> shifts) {
+            this(new int[] {id}, List.of(page), shifts);
+        }
+
         @Override
         public int sharedBytes() {
-            return page.weight();
+            return PageList.of(pages).weight();
         }
     }
 

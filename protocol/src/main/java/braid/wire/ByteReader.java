@@ -119,8 +119,20 @@ public final class ByteReader {
         return readRaw(readLength());
     }
 
+    /** Reads a value from the next sized part. The value keeps few other bytes in memory, as with {@link Bytes#toKeep}. */
+    public <T> T readToKeep(Fields<T> fields) {
+        ByteReader part = readSized().toKeep().reader();
+        part.decodedBytes = decodedBytes;
+        part.decodedLimit = decodedLimit;
+        try {
+            return fields.read(part);
+        } finally {
+            decodedBytes = part.decodedBytes;
+        }
+    }
+
     /** Reads a count of things that will take this much memory each, and checks it before any is made. */
-    int readCount(int bytesEach) {
+    public int readCount(int bytesEach) {
         int count = readLength();
         decodedBytes += (long) count * bytesEach;
         if (decodedBytes > decodedLimit) {

@@ -81,7 +81,7 @@ class FieldsTest {
                 .hasMessageContaining("addedLater");
     }
 
-    /** {@link Deliver} is not among these: it writes its page's components as its own. */
+    /** {@link Deliver} is not among these: it writes one count for its ids and its pages. */
     static List<Class<?>> writtenAsDeclared() throws ClassNotFoundException {
         return List.of(
                 Batch.class,
@@ -106,6 +106,8 @@ class FieldsTest {
             return random.nextInt();
         } else if (type == boolean.class) {
             return random.nextBoolean();
+        } else if (type == int[].class) {
+            return random.ints(2).toArray(); // As many as a list has.
         } else if (type == long[].class) {
             return random.longs(random.nextInt(4)).toArray();
         } else if (type == String.class) {

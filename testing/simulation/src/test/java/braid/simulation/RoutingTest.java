@@ -366,7 +366,7 @@ class RoutingTest extends Story {
         start(new Plan(36, SHARDS, Policy.DEFAULT, DEEP), 5_000, 12);
     }
 
-    private static Tuning withTickOf(long micros, Tuning other) {
+    static Tuning withTickOf(long micros, Tuning other) {
         return new Tuning(
                 micros,
                 other.windowBytes(),

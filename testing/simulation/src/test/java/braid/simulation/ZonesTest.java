@@ -55,7 +55,7 @@ class ZonesTest extends Story {
         AtomicInteger crossed = new AtomicInteger();
         network.intercept((from, to, envelope, forward) -> {
             if (envelope.message() instanceof Deliver deliver && !Objects.equals(zones.get(from), zones.get(to))) {
-                crossed.addAndGet(deliver.page().changes());
+                deliver.pages().forEach(page -> crossed.addAndGet(page.changes()));
             }
             forward.accept(envelope, 0);
         });
