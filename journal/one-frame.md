@@ -1,0 +1,49 @@
+# One message for a worker's streams
+
+**Problem.** On Tidewell, 2,140 of a round's 2,300 messages were pages: one for each worker and stream. At a tick of 2 ms they filled the machine.
+Relays also waited for every stream of the last two rounds, which cost 1.2 ms at light load.
+
+**What is built.** All pages that a link is given in a turn of the loop go in one `Deliver`. A flow gives a page to its subscribers in a row, so links that get the same pages
+arrive at the same list without any record of who reads alike (`PageBatch`). That list is encoded once (`PageList`), and only the subscriptions' ids differ. A receiver copies each page
+out of the message, or a stream that is held at a hand-off would keep all its neighbours' bytes in memory. Credit needed no change: it returns once in half a window.
+
+## Each step
+
+All are single runs, with every delivery checked.
+
+| Step | Measured | Before | After |
+| --- | --- | --- | --- |
+| One message a link | A quiet machine of 32 cores: three nodes, one log, 3 ms. From merged to sent. Live blocks lost their zstd in between, so this is not its gain alone. | 1.14 ms | 0.69 ms |
+| Encoded once | A crowded machine, at a fifth of the rate and 10 ms, which gives the rounds of 2 ms. Server CPU for a round, and the part that encodes messages. | 11.2, 11.6 ms; 1.15, 1.18 | 10.4 ms; 0.67 |
+| Less work for each page in the client | The same runs, client CPU for a round | 12.3, 12.9 ms | 13.0 ms: no gain |
+| Relays wait for nothing | The quiet machine: 48 nodes, 16 logs, 10 ms. p50 / p99, and cores of servers and clients. | 13.9 / 22.9 ms, 8.9 + 4.4 | 12.4 / 20.9 ms, 8.4 + 4.7 |
+
+**The wrong guess** was that a relay must wait for a round, or pay a socket write for each worker and replica set. The first design waited more cleverly: only for shards that had had changes in 16 rounds running,
+told by their stamps. Not waiting at all shortened the way from merger to socket from 1.61 to 0.75 ms, and from there to the consumer from 1.47 to 1.05. Presumably what arrives while a relay writes makes its next message, and
+clients work on the early pages meanwhile. Clients paid 0.3 cores. TLS, and relays with many hundreds of workers, were not timed.
+
+## What did not help
+
+On the quiet machine. The patches are in `experiments/read-path` of 27879dc0.
+
+| Three nodes, one log, 2 ms | p50 / p99, ms | Cores of servers and clients | Merged, sent, delivered: mean ms |
+| --- | --- | --- | --- |
+| As built, two runs | 6.1 / 13.4; 5.5 / 11.5 | 6.2 + 7.6; 5.7 + 7.1 | 0.21, 0.36, 1.37; 0.19, 0.31, 1.12 |
+| Pages without LZ4, at 2.2 GB a second for 1.3 | 6.0 / 12.9 | 6.4 + 7.3 | 0.17, 0.32, 1.10 |
+| Pages compressed on three threads, and rings of 1 MiB | 6.5 / 13.2 | 6.4 + 8.0 | 0.38, 0.39, 1.26 |
+| Six socket threads for three | 5.9 / 12.9 | 6.4 + 7.3 | 0.28, 0.40, 1.26 |
+
+On 48 nodes, ten readers to a relay in place of 32 gave 13.6 / 23.3 ms on 10.0 cores, against 13.9 / 22.9 on 8.9.
+
+Compressing a worker's pages as one block was not built. It would make a slow stream keep the others' bytes, and leaving out LZ4 altogether gained no time.
+
+## What is left
+
+From the apply to the consumer a change now takes 1.6 to 1.9 ms. In the profile of the crowded machine, a round's socket writes take 2.0 ms of CPU, which is the floor for 240 workers.
+Visiting 1,920 subscribers takes 0.7, encoding 0.7 and merging 0.5. The visits could go if workers that keep up were moved as one party, with one position.
+Most of the last stage is spent in the benchmark's clients, where twenty workers share a thread.
+
+## Found on the way
+
+A test of real processes timed out under load. A merger's first page only confirms its start, yet it counted as a heartbeat, so a quiet stream's first progress came a second later.
+A second reader of 250 quiet streams goes through the 48 places for trailing flows, and took 6.1 simulated seconds to open. It now takes 1.1 (`QuietStreamsTest`).
