@@ -63,7 +63,7 @@ They ran once each on 15604af0, without their controls. The changed steps are th
 **`FloodsTest` failed in one of five whole runs, and the cause is not established.** After the floods, a request to node 0 got no reply in time. No node had ended. Node 0 had just caught up from a checkpoint and
 taken its leaderships back, and was still reading history. The machine's load was about 130, and the host withheld 18% of the CPU. The request was probably the last `group show`, of 4,096 streams. `LagMeter`
 refuses new counts after 10 s, but waits for those that are under way, so a slow history read can hold the answer past the client's patience. That code is as in 0.6.1. Nothing was changed for it, in the system or in the test, and the next
-whole run had the machine to itself. To try: answer at the deadline with the streams that are done.
+whole run had the machine to itself. Later, counts of 8 s in `SlowCountsTest` gave the same error every time, and the meter now answers at its deadline with the streams that are done. That this was the cause in `FloodsTest` is likely, and not proven.
 
 `IntakeOutagesTest` asked for the shard's leader in order to mend its disks, and there was none. With syncs of up to 700 ms a commit had taken 2 s, and the leader had handed over, as it should. The
 same seed draws other times on 0.6.1. The test now keeps its list of voters, and asserts what it did.

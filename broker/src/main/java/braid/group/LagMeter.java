@@ -61,6 +61,7 @@ final class LagMeter {
     private static final long REQUEST_MICROS = 10_000_000;
 
     private static final String NO_TIME = "There was no time left to count the lag of this stream.";
+    private static final Lag UNCOUNTED = new Lag(0, 0, NO_TIME);
 
     /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
     private record Place(
@@ -133,13 +134,12 @@ final class LagMeter {
             Feed feed = context.catalog().feed(all.get(next).feed());
             step.tables +=
                     feed == null ? TABLES_A_STEP / COUNTS_A_STEP : feed.tables().size();
-            begun.add(measure(all.get(next), step));
+            begun.add(inTime(all.get(next), measure(all.get(next), step)));
         }
         return Futures.all(begun).thenCompose(measured -> {
             done.addAll(measured);
             if (isOverdue()) {
-                Lag uncounted = new Lag(0, 0, NO_TIME);
-                all.subList(done.size(), all.size()).forEach(stream -> done.add(stream.with(uncounted)));
+                all.subList(done.size(), all.size()).forEach(stream -> done.add(stream.with(UNCOUNTED)));
             }
             if (done.size() == all.size()) {
                 return CompletableFuture.completedFuture(done);
@@ -148,6 +148,14 @@ final class LagMeter {
             context.loop().schedule(0, () -> nextTurn.complete(null));
             return nextTurn.thenCompose(now -> measureFrom(all, done, deadline));
         });
+    }
+
+    /** A request does not wait past its time for the counts that are under way. */
+    private CompletableFuture<StreamStatus> inTime(StreamStatus stream, CompletableFuture<StreamStatus> measured) {
+        long left = answerDue - context.loop().nowMicros();
+        return answerDue == Long.MAX_VALUE
+                ? measured
+                : Futures.within(context.loop(), Math.max(0, left), measured, stream.with(UNCOUNTED));
     }
 
     private CompletableFuture<StreamStatus> measure(StreamStatus stream, Step step) {
@@ -302,7 +310,7 @@ final class LagMeter {
     }
 
     private boolean isOverdue() {
-        return context.loop().nowMicros() > answerDue;
+        return context.loop().nowMicros() >= answerDue;
     }
 
     private long now() {

@@ -206,6 +206,9 @@ final class SeekPlanner {
             return find(feed, partition, Goal.EARLIEST, 0)
                     .thenCombine(find(feed, partition, Goal.LATEST, offset), this::checkedOffset);
         }
+        require(
+                !isNew || !start.isAfter(described.nowMillis()),
+                "That time is in the future, so it has no offsets yet. Declare the group once it has passed.");
         CompletableFuture<Offset> found = start.isEdge()
                 ? find(feed, partition, start.isEarliest() ? Goal.EARLIEST : Goal.LATEST, 0)
                 : start.locate(described, List.of(partition), true, client.loop(), client::call)

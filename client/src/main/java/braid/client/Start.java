@@ -148,6 +148,11 @@ public final class Start {
                                 : new Located(Math.min(asOf(ticket.lostAfter()), now.stamp()), now.recoveries())));
     }
 
+    /** Returns whether this is a time that lies after another. */
+    boolean isAfter(long millis) {
+        return edge == Edge.TIME && value > millis;
+    }
+
     /** Returns whether this start stands for a group's, whenever that was made. One that moves with time does not. */
     boolean isSurely(Cursor groupStart, Feed feed, Dates dates) {
         long stamp = groupStart.position().stamp();

@@ -100,9 +100,13 @@ final class HostAdmission {
         require(
                 TokenStore.HASH.matcher(hash).matches(),
                 "A certificate's hash has 64 hexadecimal digits. Copy it from the log of the node that waits.");
-        draft.put(ADMITTED, hash, new Admitted(hash));
         if (catalog.get(WAITING, hash) != null) {
+            draft.put(ADMITTED, hash, new Admitted(hash));
             draft.remove(WAITING, hash);
+        } else if (!isAdmitted(hash)) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    "No host with that certificate waits. Start its node, and copy the hash from its log.");
         }
     }
 

@@ -8,6 +8,7 @@ import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -92,6 +93,20 @@ final class DeclaredStartsTest extends KafkaGroupStory {
         join(TOPIC, ADDED);
 
         assertThat(starts(ADDED)).as("0 has expired").containsExactly(0L, 0L);
+    }
+
+    @Test
+    void timeThatHasNotComeIsRefusedUntilItHas() {
+        startWithARecordInEachPartition();
+        Start soon = Start.at(Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000).plusSeconds(60));
+
+        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> declare(TOPIC, soon));
+
+        save(2, this::keyOfStream);
+        pass(90);
+        declare(TOPIC, soon);
+        join();
+        assertThat(starts(TOPIC)).containsExactly(2L, 2L);
     }
 
     @Test

@@ -105,7 +105,10 @@ class ForgottenRemovalTest {
                 .contains(Ailment.HOSTS_WAIT);
         assertThatThrownBy(() -> world.await(client.tokens().admitHost("5")))
                 .hasMessageContaining("64 hexadecimal digits");
+        assertThatThrownBy(() -> world.await(client.tokens().admitHost(Token.hashOf("mistyped"))))
+                .hasMessageContaining("No host with that certificate waits");
 
+        world.await(client.tokens().admitHost(NEWCOMER));
         world.await(client.tokens().admitHost(NEWCOMER));
         world.runFor(Duration.ofSeconds(30));
 
