@@ -12,6 +12,7 @@ import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.LogPoint;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
@@ -63,7 +64,7 @@ final class Losses {
      */
     CompletableFuture<?> closeFeed(Shard shard, Feed feed) {
         BitSet shards = new BitSet();
-        feed.markShards(feed.layout(), stream -> shards);
+        feed.markShards(feed.layout(), SlotShards.FOUNDING, stream -> shards);
         return Futures.all(shards.stream()
                 .filter(other -> other != shard.id())
                 .mapToObj(other -> context.leaders().call(new ClosePast(other, shard.closedStamp())))

@@ -15,6 +15,7 @@ import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.peer.Leaders;
@@ -82,7 +83,7 @@ final class Offsets {
         this.eraStarts = eraStarts;
         this.feed = feed;
         this.stream = stream;
-        this.partitions = feed.partitionsOf(stream, feed.layouts().get(0));
+        this.partitions = feed.partitionsOf(stream, feed.layouts().get(0), SlotShards.FOUNDING);
     }
 
     static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
