@@ -98,7 +98,8 @@ final class DeclaredStartsTest extends KafkaGroupStory {
     @Test
     void timeThatHasNotComeIsRefusedUntilItHas() {
         startWithARecordInEachPartition();
-        Start soon = Start.at(Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000).plusSeconds(60));
+        Start soon = Start.at(Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000)
+                .plusSeconds(60));
 
         assertRefused(ErrorCode.INVALID_ARGUMENT, () -> declare(TOPIC, soon));
 
