@@ -9,6 +9,7 @@ import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
+import braid.model.SlotShards;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
@@ -51,7 +52,7 @@ final class LoadMeter {
         this.calculator = context.host().calculator();
         this.feed = feed;
         this.slots = new Slots(feed);
-        this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout());
+        this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING);
         this.windowMillis = windowSeconds * 1000L;
     }
 

@@ -7,6 +7,7 @@ import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.SlotShards;
 import braid.model.StreamShares;
 import braid.model.StreamShares.Share;
 import braid.model.Table;
@@ -43,7 +44,7 @@ public record FeedView(
     /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
     public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
         public static StreamView of(Feed feed, int stream, StreamShares shares) {
-            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout());
+            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout(), SlotShards.FOUNDING);
             long[] bounds = PartitionSet.union(
                             byShard.values().stream().map(Share::partitions).toList())
                     .bounds();
