@@ -21,7 +21,9 @@ class PageBatchTest extends Story {
         start(new Plan(3, 1, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS, SMALL)), 30, 3);
         readAndWrite(followerOf(0), List.of());
 
-        assertThat(received).hasSizeBetween(ROUNDS - 1, ROUNDS + 1).allMatch(deliver -> deliver.pages().size() == 2);
+        assertThat(received)
+                .hasSizeBetween(ROUNDS - 1, ROUNDS + 1)
+                .allMatch(deliver -> deliver.pages().size() == 2);
     }
 
     @Test
@@ -30,7 +32,9 @@ class PageBatchTest extends Story {
         readAndWrite(
                 followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
 
-        assertThat(received).hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2).allMatch(deliver -> deliver.pages().size() == 1);
+        assertThat(received)
+                .hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2)
+                .allMatch(deliver -> deliver.pages().size() == 1);
     }
 
     /** Writes to two streams in each round. Pages from the late nodes reach the relay a millisecond after the others. */

@@ -24,7 +24,9 @@ class RepackingTest extends Story {
         Set<Codec> seen = EnumSet.noneOf(Codec.class);
         network.intercept((from, to, envelope, forward) -> {
             if (envelope.message() instanceof Deliver deliver) {
-                deliver.pages().stream().flatMap(page -> page.pieces().stream()).forEach(piece -> seen.add(Codec.of(piece.packing() - 1)));
+                deliver.pages().stream()
+                        .flatMap(page -> page.pieces().stream())
+                        .forEach(piece -> seen.add(Codec.of(piece.packing() - 1)));
             }
             forward.accept(envelope, 0);
         });
