@@ -58,7 +58,7 @@ final class LatestValuesTest extends Story {
     }
 
     @Test
-    void aRowsCursorResumesThroughCompactionsAMoveAndTheLossOfALeader() {
+    void aRowsCursorResumesThroughCompactionsAResizeAndTheLossOfALeader() {
         startKeeping(3);
         changeKeys(500);
         pass(PAST_RETENTION);
@@ -376,20 +376,53 @@ final class LatestValuesTest extends Story {
         startKeeping(3);
         changeKeys(200);
         pass(PAST_RETENTION);
-        world.await(
-                cluster.operator.admin().keeping(TableRetention.of(Duration.ofMillis(500))).createTable("clicks", 16, "", 1));
         List<Change> rows = read(fromSnapshot());
-        for (int i = 0; i < 50; i++) {
-            world.await(cluster.operator.writer().put("clicks", "key" + i, "click"));
-            world.runFor(Duration.ofMillis(100));
-        }
-        put("key0", "later");
+
+writeClicks();
+put("key0", "later");
         assertThat(snapshot()).isEqualTo(source);
 
         assertThat(read(ReadOptions.feed("changes")
                         .from(Start.after(rows.get(0).cursor()))
                         .untilNow()))
                 .startsWith(rows.subList(1, rows.size()).toArray(Change[]::new));
+    }
+
+    @Test
+    void aSnapshotThatARestoreHasLostIsUnsafeThoughAllHistoryAroundItIsTrimmed() {
+        startKeeping(3);
+        changeKeys(200);
+        pass(PAST_RETENTION);
+        var copies = backUp();
+        Cursor start;
+        try (Reader reader = world.await(cluster.operator.openReader(fromSnapshot()))) {
+            start = reader.start().get(0);
+        }
+
+        restore(copies, Duration.ZERO);
+        world.await(cluster.operator.admin().previewSettings(Duration.ofSeconds(RETENTION_SECONDS), 0L, null)
+                .thenCompose(cluster.operator.admin()::changeSettings));
+        writeClicks();
+        await(() -> requireNonNull(leaderOf(0).node().shards().get(0)).logs().history().trims().of(orders.id()) > start.position().stamp());
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("changes").from(Start.after(start)).untilNow()));
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
+    void aGroupThatARestoreMayHaveLostGetsNoNewSnapshotUntilNewGroupsAreAccepted() {
+        startKeeping(3);
+        changeKeys(200);
+        var copies = backUp();
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot()));
+
+        restore(copies, Duration.ZERO);
+
+        assertThatThrownBy(() -> world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot())))
+                .hasMessageContaining("accept-new");
+        world.await(cluster.operator.admin().acceptNewGroups());
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot()));
+        assertThat(copyByGroup()).isEqualTo(source);
     }
 
     @Test
@@ -405,6 +438,15 @@ final class LatestValuesTest extends Story {
     }
 
 
+
+    /** Has the shards trim a neighbour of {@code orders}. */
+    private void writeClicks() {
+        world.await(cluster.operator.admin().keeping(TableRetention.of(Duration.ofMillis(500))).createTable("clicks", 16, "", 1));
+        for (int i = 0; i < 50; i++) {
+            world.await(cluster.operator.writer().put("clicks", "key" + i, "click"));
+            world.runFor(Duration.ofMillis(100));
+        }
+    }
 
     private List<Ailment> ailments() {
         return world.await(cluster.operator.call(new MonitorProtocol.Diagnose())).findings().stream()
