@@ -32,6 +32,10 @@ final class BatchValidator {
         this.tables = tables;
     }
 
+    BatchValidator forAnotherThread() {
+        return new BatchValidator(tables, dropped, droppedInLog);
+    }
+
     /** Throws unless the batch is within the limits. It reads none of the changes. */
     static void requireSize(Batch batch) {
         if (batch.changes().length() > Limits.PINNED_BATCH_BYTES) {

@@ -7,10 +7,10 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
-import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Sorts batches' changes by partition, and cuts them into pieces. It shares nothing, so any thread can do the work. */
@@ -18,17 +18,16 @@ final class BlockEncoder {
     /** About the most that the reader of one partition expands for the sake of its neighbours. */
     private static final int PIECE_BYTES = 16 << 10;
 
-    /**
-     * Only a block of this many times the size that compresses well is compressed here. That saves a busy shard's replicas
-     * a second write. A quiet one's changes are better left raw: its live readers get LZ4, which is quicker to expand,
-     * and its history is grouped by partition.
-     */
+    /** A block below this many times the size that compresses well stays raw at any rate, so that its history is grouped by partition. */
     private static final int LARGE_BLOCK_FACTOR = 10;
 
     /** In a large block, even this part of that size is compressed, since raw bytes would be kept in vain. */
     private static final int SMALL_PIECE_DIVISOR = 4;
 
     private static final int INDEX_BITS = 22;
+
+    /** The changes of one piece, by their ranks. */
+    private record Span(int from, int to, int bytes) {}
 
     private final List<Batch> batches;
     private final ByteWriter receipts;
@@ -61,10 +60,10 @@ final class BlockEncoder {
      * Makes the block of some batches.
      *
      * @param admits asked of each batch in turn, before it is parsed; the others are left out
-     * @param cuts rising partition ids that no piece should span, because readers' shares begin or end there
-     * @param compressFrom the size from which a piece compresses well
+     * @param runAll runs jobs that share nothing, on any threads, and returns when they are done
      */
-    static Block encode(List<Batch> batches, Predicate<Batch> admits, long[] cuts, int compressFrom) {
+    static Block encode(
+            List<Batch> batches, Predicate<Batch> admits, BlockFormat format, Consumer<List<Runnable>> runAll) {
         BlockEncoder encoder = new BlockEncoder(batches);
         int admitted = 0;
         for (int i = 0; i < batches.size(); i++) {
@@ -76,7 +75,12 @@ final class BlockEncoder {
             }
         }
         encoder.sort();
-        return new Block(admitted, encoder.receipts.view(), encoder.cut(cuts, compressFrom), 0);
+        return new Block(admitted, encoder.receipts.view(), encoder.makePieces(format, runAll), 0);
+    }
+
+    /** Does the same on this thread, and compresses a large block for storage. */
+    static Block encode(List<Batch> batches, Predicate<Batch> admits, long[] cuts, int compressFrom) {
+        return encode(batches, admits, new BlockFormat(cuts, compressFrom, true), jobs -> jobs.forEach(Runnable::run));
     }
 
     private void collect(int batchIndex, int checksum) {
@@ -117,44 +121,74 @@ final class BlockEncoder {
         }
     }
 
-    private List<Piece> cut(long[] cuts, int compressFrom) {
-        int rawBelow =
-                bytes / LARGE_BLOCK_FACTOR < compressFrom ? Integer.MAX_VALUE : compressFrom / SMALL_PIECE_DIVISOR;
-        List<Piece> pieces = new ArrayList<>();
-        ByteWriter body = new ByteWriter(Math.min(bytes, 2 * PIECE_BYTES));
-        for (int rank = 0; rank < count; ) {
-            long end = endOfShare(partitionAt(rank), cuts);
-            int last = rank;
-            int shareBytes = 0;
-            for (; last < count && partitionAt(last) < end; last++) {
-                shareBytes += places[3 * indexAt(last) + 2];
-            }
-            int evenBytes = shareBytes / (shareBytes / PIECE_BYTES + 1);
-            while (rank < last) {
-                Piece.Builder index = new Piece.Builder(Math.min(6 * (last - rank), 256) + 10);
-                body.clear();
-                boolean isLarge = isLargeRun(rank);
-                do {
-                    rank = addRun(rank, index, body);
-                } while (rank < last
-                        && (body.size() < evenBytes || shareBytes - body.size() < compressFrom)
-                        && !isLarge
-                        && !isLargeRun(rank));
-                shareBytes -= body.size();
-                Piece piece = index.build(body.view());
-                pieces.add(body.size() < rawBelow ? piece.withBody(Bytes.of(body.toArray())) : piece.compressed());
-            }
+    private List<Piece> makePieces(BlockFormat format, Consumer<List<Runnable>> runAll) {
+        boolean compresses = format.forStorage() && bytes / LARGE_BLOCK_FACTOR >= format.compressFrom();
+        int rawBelow = compresses ? format.compressFrom() / SMALL_PIECE_DIVISOR : Integer.MAX_VALUE;
+        List<Span> spans = cut(format.cuts(), format.compressFrom());
+        Piece[] pieces = new Piece[spans.size()];
+        List<Runnable> jobs = new ArrayList<>(spans.size());
+        for (Span span : spans) {
+            int place = jobs.size();
+            jobs.add(() -> pieces[place] =
+                    span.bytes < rawBelow ? pieceOf(span) : pieceOf(span).compressed());
         }
-        return pieces;
+        runAll.accept(jobs);
+        return Arrays.asList(pieces);
     }
 
-    /** Returns whether the run that begins at a rank needs a piece of its own, so that no neighbour has to expand it. */
-    private boolean isLargeRun(int first) {
+    private Piece pieceOf(Span span) {
+        Piece.Builder index = new Piece.Builder(Math.min(6 * (span.to - span.from), 256) + 10);
+        ByteWriter body = new ByteWriter(span.bytes);
+        for (int rank = span.from; rank < span.to; ) {
+            rank = addRun(rank, index, body);
+        }
+        return index.build(body.view());
+    }
+
+    /** A large run gets a piece of its own, so that no neighbour has to expand it. */
+    private List<Span> cut(long[] cuts, int compressFrom) {
+        List<Span> spans = new ArrayList<>();
+        for (int rank = 0; rank < count; ) {
+            int last = firstRankFrom(endOfShare(partitionAt(rank), cuts), rank);
+            int shareBytes = bytesBetween(rank, last);
+            int evenBytes = shareBytes / (shareBytes / PIECE_BYTES + 1);
+            int from = rank;
+            int size = 0;
+            boolean afterLarge = false;
+            while (rank < last) {
+                int next = firstRankFrom(partitionAt(rank) + 1, rank);
+                int runBytes = bytesBetween(rank, next);
+                boolean isLarge = runBytes > PIECE_BYTES;
+                if (rank > from
+                        && (isLarge || afterLarge || (size >= evenBytes && shareBytes - size >= compressFrom))) {
+                    spans.add(new Span(from, rank, size));
+                    shareBytes -= size;
+                    from = rank;
+                    size = 0;
+                }
+                size += runBytes;
+                afterLarge = isLarge;
+                rank = next;
+            }
+            spans.add(new Span(from, last, size));
+        }
+        return spans;
+    }
+
+    private int firstRankFrom(long partition, int start) {
+        int rank = start;
+        while (rank < count && partitionAt(rank) < partition) {
+            rank++;
+        }
+        return rank;
+    }
+
+    private int bytesBetween(int from, int to) {
         int length = 0;
-        for (int rank = first; rank < count && partitionAt(rank) == partitionAt(first); rank++) {
+        for (int rank = from; rank < to; rank++) {
             length += places[3 * indexAt(rank) + 2];
         }
-        return length > PIECE_BYTES;
+        return length;
     }
 
     /** Adds the run that begins at a rank, and returns the rank after it. */

@@ -9,6 +9,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Written;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,11 +23,14 @@ import java.util.concurrent.CompletableFuture;
  * stamp of that moment, and their answers.
  */
 final class LeaderRounds {
-    /** A block of at least this part of a window is made off the loop. For less, the trip costs more. */
-    private static final int OFF_LOOP_DIVISOR = 16;
+    /** So many rounds may be encoded at once, which lets one busy shard use as many cores. */
+    private static final int MOST_ROUNDS = 8;
+
+    private record Round(Map<Proposer, PendingEntry> drafts, CompletableFuture<?> encoded) {}
 
     final WriteGate gate;
     final StampClock clock;
+    final BlockFormats formats;
 
     final NodeContext context;
     private final Gather gather;
@@ -34,12 +38,15 @@ final class LeaderRounds {
     private final Set<Proposer> due = new LinkedHashSet<>();
     private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
 
-    private boolean encoding;
+    /** The rounds that are being encoded, oldest first. */
+    private final ArrayDeque<Round> encoding = new ArrayDeque<>();
+
     private boolean flushAfterEncoding;
 
     LeaderRounds(NodeContext context) {
         this.context = context;
         this.clock = new StampClock(context);
+        this.formats = new BlockFormats(context.loop(), context.config().tuning());
         this.gate = WriteGate.of(context);
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }
@@ -48,6 +55,9 @@ final class LeaderRounds {
     void flushAfterProxies(Proposer proposer, Link proxy) {
         due.add(proposer);
         gather.heard(proxy);
+        if (gather.hasOneSource()) {
+            gather.flushSoon(); // That proxy keeps to a budget of its own.
+        }
     }
 
     /** Flushes a proposer that has enough for an entry. */
@@ -61,11 +71,6 @@ final class LeaderRounds {
                 context.catalog().tables(),
                 context.catalog().droppedTables(),
                 DropNotes.aheadOf(context.catalog(), shard));
-    }
-
-    /** Returns the size from which a piece compresses well alone. Less is compressed with its neighbours, in a page or a window. */
-    int compressFrom() {
-        return context.config().tuning().windowBytes() / 256;
     }
 
     /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
@@ -99,7 +104,7 @@ final class LeaderRounds {
     }
 
     private void flush() {
-        if (encoding) {
+        if (!encoding.isEmpty() && !mayOverlap()) {
             flushAfterEncoding = true;
             return;
         }
@@ -113,20 +118,30 @@ final class LeaderRounds {
                 continue;
             }
             drafts.put(proposer, draft);
-            if (draft.bytes < context.config().tuning().windowBytes() / OFF_LOOP_DIVISOR) {
+            if (draft.isQuickToEncode()) {
                 draft.encode();
             } else {
                 jobs.add(context.host().calculator().submit(draft::encode));
             }
         }
-        encoding = true;
-        Futures.whenDone(context.loop(), Futures.all(jobs), all -> propose(drafts), context.loop()::fail);
+        Round round = new Round(drafts, Futures.all(jobs));
+        encoding.add(round);
+        Futures.whenDone(context.loop(), round.encoded, all -> propose(), context.loop()::fail);
     }
 
-    /** Proposes all together, so that they share their messages and their sync. */
-    private void propose(Map<Proposer, PendingEntry> drafts) {
-        encoding = false;
-        drafts.forEach(Proposer::propose);
+    /** Only a shard that fills whole entries gains by it. Otherwise it is better to wait, and make fewer entries. */
+    private boolean mayOverlap() {
+        int full = context.config().tuning().windowBytes();
+        return encoding.size() < MOST_ROUNDS
+                && (encoding.getLast().drafts.values().stream().anyMatch(draft -> draft.bytes >= full)
+                        || due.stream().anyMatch(proposer -> proposer.gatheredBytes() >= full));
+    }
+
+    /** Proposes the rounds in order, and the entries of each together, so that they share their messages and their sync. */
+    private void propose() {
+        while (!encoding.isEmpty() && encoding.element().encoded.isDone()) {
+            encoding.remove().drafts.forEach(Proposer::propose);
+        }
         if (flushAfterEncoding) {
             flushAfterEncoding = false;
             gather.flushSoon();

@@ -2,6 +2,7 @@ package braid.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.host.ComputePool;
 import braid.model.BraidException;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Batch;
@@ -20,9 +21,6 @@ import java.util.function.Supplier;
 public final class MarkedWrites {
     /** A block names a session for its changes. No intake has this one. */
     private static final long SESSION = Batch.permanentSession(0xFFFF);
-
-    /** For a smaller block, the trip to another thread costs more than the work. */
-    private static final int OFF_LOOP_BYTES = 64 << 10;
 
     private final Shards shards;
     private final Shard shard;
@@ -97,12 +95,12 @@ public final class MarkedWrites {
     }
 
     private CompletableFuture<Block> encode(Batch batch) {
-        long[] cuts = shard.logs().watchedBounds();
-        int compressFrom = leading.compressFrom();
-        Supplier<Block> job = () -> BlockEncoder.encode(List.of(batch), checked -> true, cuts, compressFrom);
-        return batch.changes().length() >= OFF_LOOP_BYTES
-                ? leading.context.host().calculator().submit(job::get)
-                : completedFuture(job.get());
+        int bytes = batch.changes().length();
+        BlockFormat format = leading.formats.next(shard.logs().watchedBounds(), bytes, 1);
+        ComputePool cores = leading.context.host().calculator();
+        Supplier<Block> job = () -> BlockEncoder.encode(
+                List.of(batch), checked -> true, format, jobs -> cores.runAll(jobs, format.helpersFor(bytes)));
+        return format.isQuickToEncode(bytes) ? completedFuture(job.get()) : cores.submit(job::get);
     }
 
     private CompletableFuture<Long> propose(Batch batch, Block block, ProducerMarks marks) {

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.host.ComputePool;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Piece;
@@ -8,6 +9,7 @@ import braid.shard.Command.Block;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's next entry while its block is made. All that a leader does for each change is done here, and nothing here is
- * shared with the loop meanwhile. A shard has one draft at most, so that it knows all that comes before it.
+ * shared with the loop meanwhile.
  */
 final class PendingEntry {
     /** A batch on its way into an entry. */
@@ -36,6 +38,13 @@ final class PendingEntry {
             this.sender = sender;
             this.batch = batch;
         }
+
+        /** Returns it as it was when gathered. Another thread may still be at work on this one. */
+        Write again() {
+            Write copy = new Write(sender, batch);
+            copy.pass = pass;
+            return copy;
+        }
     }
 
     final List<Write> writes;
@@ -43,8 +52,8 @@ final class PendingEntry {
     final long term;
     final long stamp;
     private final BatchValidator admission;
-    private final long[] cuts;
-    private final int compressFrom;
+    private final BlockFormat format;
+    private final ComputePool cores;
     private final int roomKib;
     private final int mostSessions;
 
@@ -59,8 +68,8 @@ final class PendingEntry {
             long term,
             long stamp,
             BatchValidator admission,
-            long[] cuts,
-            int compressFrom,
+            BlockFormat format,
+            ComputePool cores,
             int roomKib,
             int mostSessions) {
         this.writes = writes;
@@ -68,18 +77,20 @@ final class PendingEntry {
         this.term = term;
         this.stamp = stamp;
         this.admission = admission;
-        this.cuts = cuts;
-        this.compressFrom = compressFrom;
+        this.format = format;
+        this.cores = cores;
         this.roomKib = roomKib;
         this.mostSessions = mostSessions;
     }
 
-    /** Checks, sorts and compresses the fresh batches, on any thread. */
+    /** Checks, sorts and compresses the fresh batches, on any thread. A large entry gets the help of more. */
     PendingEntry encode() {
         List<Write> fresh = writes.stream().filter(write -> write.fresh).toList();
+        int helpers = format.helpersFor(bytes);
+        cores.runAll(checksOf(fresh, helpers + 1), helpers);
         Iterator<Write> inTurn = fresh.iterator();
         Block block = BlockEncoder.encode(
-                fresh.stream().map(write -> write.batch).toList(), batch -> admit(inTurn.next()), cuts, compressFrom);
+                fresh.stream().map(write -> write.batch).toList(), batch -> admit(inTurn.next()), format, jobs -> cores.runAll(jobs, helpers));
         if (block.batches() > 0) {
             int size = block.receipts().length() + 64;
             for (Piece piece : block.pieces()) {
@@ -92,17 +103,42 @@ final class PendingEntry {
         return this;
     }
 
+    boolean isQuickToEncode() {
+        return format.isQuickToEncode(bytes);
+    }
+
+    /** Returns whether encoding has left out a batch that was drafted as fresh. */
+    boolean hasRefusedBatch() {
+        return interrupted != null;
+    }
+
     Bytes payload() {
         return payload;
     }
 
+    private List<Runnable> checksOf(List<Write> fresh, int parts) {
+        List<Runnable> jobs = new ArrayList<>(parts);
+        for (int part = 0; part < parts; part++) {
+            List<Write> some = fresh.subList(part * fresh.size() / parts, (part + 1) * fresh.size() / parts);
+            jobs.add(() -> check(some));
+        }
+        return jobs;
+    }
+
+    private void check(List<Write> some) {
+        BatchValidator validator = admission.forAnotherThread();
+        for (Write write : some) {
+            try {
+                validator.admit(write.batch);
+            } catch (BraidException refusal) {
+                write.refusal = refusal;
+            }
+        }
+    }
+
     private boolean admit(Write write) {
-        write.fresh = interrupted == null || !interrupted.contains(write.batch.session());
-        try {
-            admission.admit(write.batch);
-        } catch (BraidException refusal) {
-            write.fresh = false;
-            write.refusal = refusal;
+        write.fresh = write.refusal == null && (interrupted == null || !interrupted.contains(write.batch.session()));
+        if (write.refusal != null) {
             interrupted = interrupted == null ? new LongHashSet() : interrupted;
             interrupted.add(write.batch.session());
         }

@@ -51,6 +51,10 @@ final class Proposer {
     /** By session, the last number that is proposed and not applied. It outlasts a handover that is called off. */
     private final Long2LongHashMap pending = new Long2LongHashMap(NO_NUMBER);
 
+    /** The entries that are being encoded, oldest first. Each counts on those before it being proposed as they were drafted. */
+    private final ArrayDeque<PendingEntry> drafts = new ArrayDeque<>();
+
+    /** By session, the last number in those. */
     private final Long2LongHashMap drafted = new Long2LongHashMap(NO_NUMBER);
 
     /** The dates that are proposed and not applied. */
@@ -139,7 +143,7 @@ final class Proposer {
         if (!replica.isLeader()) {
             abandonGathered();
         }
-        if (!entryWanted && gathered.isEmpty()) {
+        if (gathered.isEmpty() && (!entryWanted || !drafts.isEmpty())) {
             return null;
         }
         forgetEarlierTerms();
@@ -164,23 +168,27 @@ final class Proposer {
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        return new PendingEntry(
+        drafts.add(new PendingEntry(
                 writes,
                 bytes,
                 pendingTerm,
                 leading.tickStamp(),
                 leading.admission(shard),
-                shard.logs().watchedBounds(),
-                leading.compressFrom(),
+                leading.formats.next(shard.logs().watchedBounds(), bytes, writes.size()),
+                leading.context.host().calculator(),
                 shard.room().kib(),
-                shard.writerRoom().mostSessionsOf(shard));
+                shard.writerRoom().mostSessionsOf(shard)));
+        return drafts.getLast();
     }
 
+    /** Takes the encoded drafts in the order in which they were made. */
     void propose(PendingEntry draft) {
-        if (!drafted.isEmpty()) {
-            drafted.clear();
+        if (!draft.equals(drafts.peek())) {
+            return; // Its batches were gathered again.
         }
+        drafts.remove();
         if (!replica.isLeader() || replica.term() != draft.term) {
+            gatherDraftsAgain();
             refuse(draft.writes);
             return;
         }
@@ -191,18 +199,37 @@ final class Proposer {
         BraidException misdated = draft.writes.isEmpty() ? null : leading.clock.objectionTo(stamp, shard);
         if (misdated != null) {
             // Another shard's stamp has come since the batches did. It is closed without them.
+            gatherDraftsAgain();
             refuse(draft.writes, misdated);
-            leading.flushSoon(this);
             return;
+        }
+        if (draft.hasRefusedBatch()) {
+            gatherDraftsAgain();
         }
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());
+                if (drafted.get(write.batch.session()) == write.batch.number()) {
+                    drafted.remove(write.batch.session());
+                }
             }
         }
         proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
+    }
+
+    /** Gives up the drafts that counted on one which is not proposed whole. */
+    private void gatherDraftsAgain() {
+        drafted.clear();
+        while (!drafts.isEmpty()) {
+            PendingEntry last = drafts.removeLast();
+            for (int i = last.writes.size() - 1; i >= 0; i--) {
+                gathered.addFirst(last.writes.get(i).again());
+            }
+            gatheredBytes += last.bytes;
+        }
+        leading.flushSoon(this);
     }
 
     /** Puts the shifts that this node has heard of into the log, ahead of the first stamp that has their lead. */

@@ -6,10 +6,14 @@ import braid.host.Loop;
 import braid.testing.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GatherTest {
     private static final long TICK = 20_000;
+
+    private static final long SILENCE = 100;
 
     private final World world = new World(1);
     private final Loop loop = world.host("node").loop();
@@ -49,8 +53,28 @@ class GatherTest {
     void aSourceThatHasStoppedIsWaitedForOnce() {
         makeRegular("abc");
         hear("ab", TICK);
-        hear("ab", 10);
+        hear("ab", SILENCE + 10);
         assertThat(batches).containsExactly("ab", "ab");
+    }
+
+    @Test
+    void noRoundWaitsForTheSourcesThatHappenToHaveNothing() {
+        Random random = new Random(1);
+        for (double chance : new double[] {0.99, 0.4}) {
+            int prompt = 0;
+            for (int round = -10; round < 200; round++) {
+                batches.clear();
+                StringBuilder sources = new StringBuilder();
+                IntStream.range(0, 64)
+                        .filter(source -> random.nextDouble() < chance)
+                        .forEach(sources::appendCodePoint);
+                sources.chars().forEach(source -> hear(Character.toString(source), 10));
+                world.runFor(SILENCE);
+                prompt += round >= 0 && batches.equals(List.of(sources.toString())) ? 1 : 0;
+                world.runFor(TICK - SILENCE - 10L * sources.length());
+            }
+            assertThat(prompt).isGreaterThanOrEqualTo(198);
+        }
     }
 
     @Test

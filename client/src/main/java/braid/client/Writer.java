@@ -39,6 +39,9 @@ public final class Writer {
     /** A burst counts as spread over at least this long. */
     private static final long RATE_MICROS = 500_000;
 
+    /** Many light writers would otherwise each keep their own time, and then wait for each other at every later stage. */
+    private static final long LEAST_QUIET_MICROS = 20_000;
+
     private final LoopGate gate;
     private final WriteBuffer buffer;
     private final boolean waitsWhenFull;
@@ -72,7 +75,7 @@ public final class Writer {
         this.outcomes = new Outcomes(buffer, waitsForDiskSpace);
         this.beat =
                 new TickClock(nodes.loop, () -> nodes.callOnce(askForRoutes()).thenApply(this::follow));
-        this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
+        this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick, LEAST_QUIET_MICROS);
         this.sessions = new ProducerSessions(nodes, outcomes, pacer::request);
     }
 

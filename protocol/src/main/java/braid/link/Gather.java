@@ -1,43 +1,60 @@
 package braid.link;
 
 import braid.host.Loop;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a batch goes, further down the line than a {@link Pacer}. Input comes in rounds, one for each tick. A
- * round's batch goes once every source of the last two rounds has been heard, or after a short wait for the others. So
- * a lone message goes at once. Stragglers get a few more batches, and whatever comes after those goes with the next round.
+ * Decides when a batch goes, further down the line than a {@link Pacer}. Input comes in rounds, one for each tick. Which sources have
+ * something differs from round to round, but their number is steady. So a round's batch waits for no particular source: it goes once
+ * about as many have been heard as in the last rounds. Only if far fewer have come does it wait, for a part of the tick.
+ *
+ * <p>Stragglers get further batches, as far as a budget allows. Each batch costs all later stages a round.
  */
 public final class Gather {
-    private static final int BATCHES_IN_A_ROUND = 8;
+    private static final int ROUNDS_REMEMBERED = 8;
+
+    /** If the number of sources has lately differed by no more than this, none is expected beyond the most. */
+    private static final int STEADY_RANGE = 2;
+
+    /** One of so many sources may be missing although it never was in the last rounds. */
+    private static final int SOURCES_FOR_AN_ABSENCE = 16;
+
+    /** A round that may be complete is taken to be so after this long a silence. */
+    private static final long SILENCE_MICROS = 100;
 
     /** Threads and networks are late by about this much however short the tick. */
     private static final long JITTER_MICROS = 3_000;
 
+    /** In the long run, batches are this far apart, or three quarters of a tick if that is less. */
+    private static final long SPACING_MICROS = 2_500;
+
     private final Loop loop;
     private final LongSupplier tickMicros;
     private final Runnable flush;
-    private final Map<Object, Source> sources = new HashMap<>();
-    private Loop.@Nullable Timer deadline;
-    private long round;
+    private final Runnable onTimer = this::onTimer;
+    private final Runnable run = this::run;
+    private final Set<Object> heard = new HashSet<>();
+    private final int[] counts = new int[ROUNDS_REMEMBERED];
+    private long roundsSinceLull;
     private long roundBegan = Long.MIN_VALUE / 2;
-    private int batchesLeft;
-    private int missing;
+    private boolean roundHasFlushed;
+
+    /** With so many sources the round may be complete. */
+    private int enough;
+
+    /** With so many it is. */
+    private int all;
+
+    private long budgetFrom = Long.MIN_VALUE / 2;
+    private Loop.@Nullable Timer timer;
+    private long timerAt;
+    private long openedAt;
+    private long dueAt;
     private boolean flushing;
-
-    private static final class Source {
-        long round;
-
-        /** Heard in two rounds running. One that was heard once may have sent a lone change. */
-        boolean regular;
-
-        Source(long round) {
-            this.round = round;
-        }
-    }
 
     public Gather(Loop loop, LongSupplier tickMicros, Runnable flush) {
         this.loop = loop;
@@ -49,57 +66,90 @@ public final class Gather {
     public void heard(Object from) {
         long now = loop.nowMicros();
         long tick = tickMicros.getAsLong();
-        long linger = Math.max(tick / 4, Math.min(tick / 2, JITTER_MICROS));
-        if (now - roundBegan >= tick - linger) {
+        if (now - roundBegan >= (heard.contains(from) ? tick / 2 : tick * 3 / 4)) {
             beginRound(now, tick);
         }
-        Source source = sources.get(from);
-        if (source == null) {
-            sources.put(from, new Source(round));
-        } else if (source.round != round) {
-            missing -= source.regular ? 1 : 0;
-            source.regular = true;
-            source.round = round;
+        heard.add(from);
+        if (flushing) {
+            return;
         }
-        if (batchesLeft > 0 && missing == 0) {
-            flushSoon();
-        } else if (deadline == null) {
-            deadline = loop.schedule(batchesLeft > 0 ? linger : roundBegan + tick + linger - now, this::flushSoon);
-        }
+        openedAt = timer == null ? now : openedAt;
+        long latest = openedAt + Math.max(tick / 4, Math.min(tick / 2, JITTER_MICROS));
+        long complete = heard.size() >= all ? now : heard.size() >= enough ? now + SILENCE_MICROS : latest;
+        dueAt = Math.max(Math.min(complete, latest), roundHasFlushed ? budgetFrom : now);
+        flushWhenDue(now);
     }
 
     /** Lets the batch go at the end of this turn of the loop, without waiting for more sources. */
     public void flushSoon() {
         if (!flushing) {
             flushing = true;
-            loop.execute(this::run);
+            loop.execute(run);
         }
+    }
+
+    /** Returns whether this round and the last ones have each had one source. */
+    public boolean hasOneSource() {
+        return all == 1 && heard.size() == 1;
     }
 
     /** Returns whether a batch is about to go anyway. */
     public boolean isPending() {
-        return flushing || deadline != null;
+        return flushing || timer != null;
     }
 
     private void beginRound(long now, long tick) {
-        boolean afterLull = now - roundBegan >= 2 * tick;
-        sources.values().removeIf(source -> afterLull || source.round != round);
-        missing = 0;
-        for (Source source : sources.values()) {
-            missing += source.regular ? 1 : 0;
+        roundsSinceLull = now - roundBegan >= 2 * tick ? 0 : roundsSinceLull + 1;
+        if (roundsSinceLull <= 1) {
+            Arrays.fill(counts, roundsSinceLull == 0 ? 0 : heard.size());
+        } else {
+            counts[(int) (roundsSinceLull % ROUNDS_REMEMBERED)] = heard.size();
         }
-        round++;
+        int fewest = Integer.MAX_VALUE;
+        int most = 0;
+        for (int count : counts) {
+            fewest = Math.min(fewest, count);
+            most = Math.max(most, count);
+        }
+        // The sources of a single round may each have sent a lone change.
+        enough = roundsSinceLull <= 1 ? 0 : fewest - (most - fewest) - most / SOURCES_FOR_AN_ABSENCE;
+        all = most - fewest <= STEADY_RANGE ? most : Integer.MAX_VALUE;
+        heard.clear();
         roundBegan = now;
-        batchesLeft = BATCHES_IN_A_ROUND;
+        roundHasFlushed = false;
+    }
+
+    /** A timer that is too early stays, so that a round sets a few and not one for each source. */
+    private void flushWhenDue(long now) {
+        if (dueAt <= now) {
+            flushSoon();
+        } else if (timer == null || dueAt < timerAt) {
+            cancelTimer();
+            timerAt = dueAt;
+            timer = loop.schedule(dueAt - now, onTimer);
+        }
+    }
+
+    private void onTimer() {
+        timer = null;
+        flushWhenDue(loop.nowMicros());
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
     }
 
     private void run() {
-        if (deadline != null) {
-            deadline.cancel();
-            deadline = null;
-        }
+        cancelTimer();
         flushing = false;
-        batchesLeft--;
+        roundHasFlushed = true;
+        long now = loop.nowMicros();
+        long tick = tickMicros.getAsLong();
+        long spacing = Math.min(SPACING_MICROS, tick * 3 / 4);
+        budgetFrom = Math.min(Math.max(budgetFrom + spacing, now), now + tick);
         flush.run();
     }
 }
