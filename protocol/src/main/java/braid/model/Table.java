@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import braid.wire.Bytes;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import net.jpountz.xxhash.XXHash32;
 import net.jpountz.xxhash.XXHashFactory;
 
@@ -103,7 +104,8 @@ public record Table(
         return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
     }
 
-    public int shardOf(int partition) {
+    /** Returns the shard that had a partition when the cluster formed. {@link Owners#shardOf} says which has it now. */
+    public int foundingShardOf(int partition) {
         if (evenRanges ? ranges % shards == 0 : ranges >= shards) {
             // Each range lies within a shard, which spares most of the divisions.
             return (int) Layout.shareOf(Layout.shareOf(partition, ranges, partitions), shards, ranges);
@@ -111,8 +113,11 @@ public record Table(
         return (int) (slotOf(partition) / SLOTS_PER_SHARD);
     }
 
-    /** Returns the partitions in a range of slots that lies within one shard. */
+    /** Returns the partitions in a range of slots. */
     public PartitionSet partitionsIn(long fromSlot, long toSlot) {
+        if (ranges == 0 && fromSlot < turn() && turn() < toSlot) {
+            return PartitionSet.union(List.of(partitionsIn(fromSlot, turn()), partitionsIn(turn(), toSlot)));
+        }
         long from = distanceTo(fromSlot);
         return PartitionSet.range(
                 PartitionIds.of(id, partitionsBefore(from)),
