@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.model.TraceMark.Point;
 import braid.link.Gather;
 import braid.model.Page;
 import braid.peer.NodeContext;
@@ -34,6 +35,7 @@ final class PageDispatcher {
      */
     void onPage(Flow flow, Page page, boolean trailing) {
         if (flow.topic.relayed() && !trailing) {
+            context.counters().tracer().mark(Point.RELAYED, flow.topic.view().stream(), page);
             due.add(flow);
             gather.heard(flow);
             if (page.weight() >= LARGE_PAGE_BYTES) {
@@ -47,6 +49,7 @@ final class PageDispatcher {
     void onDelivered(Subscriber subscriber, Page page) {
         if (subscriber.topic.relayed()) {
             context.counters().waits().record(page, subscriber.subscribedAt, flushedAt != 0 ? flushedAt : wallMicros());
+            context.counters().tracer().mark(Point.SENT, subscriber.topic.view().stream(), page);
             deliveredChanges += page.changes();
             deliveredBytes += page.weight();
         }

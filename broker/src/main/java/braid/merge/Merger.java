@@ -2,6 +2,7 @@ package braid.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.model.TraceMark.Point;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ChangeDates;
@@ -448,6 +449,7 @@ public final class Merger implements PageSource {
         }
         lastPageAt = context.loop().nowMicros();
         mergers.onPage(page);
+        context.counters().tracer().mark(Point.MERGED, view.stream(), page);
         sink.onPage(page);
     }
 

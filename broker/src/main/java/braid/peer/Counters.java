@@ -15,12 +15,14 @@ import java.util.function.LongSupplier;
 public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
     private final DeliveryWaits waits = new DeliveryWaits();
+    private final Tracer tracer;
     private final Tenants tenants;
     private final Incidents droppedProducers;
     private final Incidents waitingProducers;
     private final RollbackSigns rollbackSigns;
 
     public Counters(Loop loop) {
+        this.tracer = new Tracer(loop);
         this.tenants = new Tenants(loop::nowMicros);
         this.droppedProducers = new Incidents(loop::nowMicros, Duration.ofHours(1));
         this.waitingProducers = new Incidents(loop::nowMicros, Duration.ofMinutes(1));
@@ -33,6 +35,10 @@ public final class Counters {
     /** Adds a number, which will be read on the loop. */
     public void add(String name, LongSupplier value) {
         check(byName.put(name, value) == null, "Two counters have one name", name);
+    }
+
+    public Tracer tracer() {
+        return tracer;
     }
 
     public Tenants tenants() {

@@ -153,6 +153,7 @@ public final class Proxy {
             }
         }
         senders.heard(sender, sentAt, batches);
+        context.counters().tracer().onProxied(batches);
         long bytes = 0;
         for (Batch batch : batches) {
             sendOn(router.levelFor(batch.shard(), sentAt), batch);
@@ -245,6 +246,7 @@ public final class Proxy {
         if (Batch.isPermanent(ack.session())) {
             ownAnswers.accept(ack);
         } else {
+            context.counters().tracer().onProxyAnswered(ack);
             senders.answer(ack);
         }
     }

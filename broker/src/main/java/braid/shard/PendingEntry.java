@@ -23,6 +23,9 @@ final class PendingEntry {
         final Link sender;
         final Batch batch;
 
+        /** For the trace. */
+        final long arrivedAt;
+
         /** Whether it is in the entry's block, being neither a repeat, nor out of turn, nor refused. */
         boolean fresh;
 
@@ -32,9 +35,10 @@ final class PendingEntry {
         /** Null until it has passed the gate. */
         WriteGate.@Nullable Pass pass;
 
-        Write(Link sender, Batch batch) {
+        Write(Link sender, Batch batch, long arrivedAt) {
             this.sender = sender;
             this.batch = batch;
+            this.arrivedAt = arrivedAt;
         }
     }
 
@@ -50,6 +54,9 @@ final class PendingEntry {
 
     /** The sessions with a refused batch. Their later ones are out of turn. */
     private @Nullable LongHashSet interrupted;
+
+    /** For the trace. */
+    long gatheredAt;
 
     private Bytes payload = Bytes.EMPTY;
 

@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.peer.Tracer;
+import braid.model.TraceMark.Point;
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
@@ -45,6 +47,7 @@ final class Proposer {
     private final Shard shard;
     private final Replica replica;
     private final LeaderRounds leading;
+    private final Tracer tracer;
     private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
 
@@ -95,6 +98,7 @@ final class Proposer {
         this.shard = shard;
         this.replica = shard.replica();
         this.leading = leading;
+        this.tracer = leading.context.counters().tracer();
     }
 
     long gatheredBytes() {
@@ -103,7 +107,7 @@ final class Proposer {
 
     /** Takes a batch for a coming entry, or throws if it must come again later. */
     void add(Link sender, Batch batch) {
-        Write write = new Write(sender, batch);
+        Write write = new Write(sender, batch, tracer.now());
         if (refuseIfLate(write)) {
             return;
         }
@@ -164,7 +168,7 @@ final class Proposer {
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        return new PendingEntry(
+        PendingEntry draft = new PendingEntry(
                 writes,
                 bytes,
                 pendingTerm,
@@ -174,6 +178,8 @@ final class Proposer {
                 leading.compressFrom(),
                 shard.room().kib(),
                 shard.writerRoom().mostSessionsOf(shard));
+        draft.gatheredAt = tracer.now();
+        return draft;
     }
 
     void propose(PendingEntry draft) {
@@ -200,9 +206,18 @@ final class Proposer {
                 pending.put(write.batch.session(), write.batch.number());
             }
         }
+        trace(draft, stamp);
         proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
+    }
+
+    private void trace(PendingEntry draft, long stamp) {
+        if (tracer.samples(stamp) && !draft.writes.isEmpty()) {
+            draft.writes.forEach(write -> tracer.mark(Point.ARRIVED, shard.id(), stamp, write.arrivedAt));
+            tracer.mark(Point.GATHERED, shard.id(), stamp, draft.gatheredAt);
+            tracer.mark(Point.ENCODED, shard.id(), stamp);
+        }
     }
 
     /** Puts the shifts that this node has heard of into the log, ahead of the first stamp that has their lead. */

@@ -3,6 +3,7 @@ package braid.shard;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import braid.model.TraceMark.Point;
 import braid.catalog.Catalog;
 import braid.history.Manifest;
 import braid.host.HeapShare;
@@ -423,6 +424,9 @@ public final class Shard implements StateMachine {
                 block.marks().apply(registers, entry.stamp(), sequencer.sequencesOf(0));
             }
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
+            if (watches.size() > 0) {
+                context.counters().tracer().mark(Point.APPLIED, id(), entry.stamp());
+            }
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
                 long tickStart = dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();
                 shards.historyRate.onLiveWait(context.beat().micros() - tickStart);

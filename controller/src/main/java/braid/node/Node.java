@@ -1,5 +1,6 @@
 package braid.node;
 
+import braid.protocol.StatsProtocol.TakeTrace;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -134,6 +135,7 @@ public final class Node {
         dispatcher.serve(
                 GetStats.class,
                 (link, get) -> CompletableFuture.completedFuture(new Stats(config.id(), counters.read())));
+        dispatcher.serve(TakeTrace.class, (link, take) -> CompletableFuture.completedFuture(counters.tracer().take(take)));
         links.listen(config.listen());
     }
 

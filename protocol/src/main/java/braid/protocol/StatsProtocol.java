@@ -1,12 +1,13 @@
 package braid.protocol;
 
+import braid.model.TraceMark;
 import braid.link.Request;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** A node's counters. Tags 250 to 254. */
+/** A node's counters and traces. Tags 250 to 254. */
 public final class StatsProtocol implements Vocabulary.Protocol {
     /** Asks the node at the other end of the link. */
     @Tag(250)
@@ -23,6 +24,14 @@ public final class StatsProtocol implements Vocabulary.Protocol {
                     .value;
         }
     }
+
+    /** Takes a node's marks, and has it go on marking one millisecond in so many for a while, or with 0 stop. */
+    @Tag(252)
+    public record TakeTrace(int oneIn) implements Request<Trace> {}
+
+    /** Has the time of the answer by the clock of the marks. */
+    @Tag(253)
+    public record Trace(long nowMicros, List<TraceMark> marks) implements Message {}
 
     /** A name ending in {@code _total} only rises, from 0 at the node's start. */
     public record Counter(String name, long value) {}

@@ -47,6 +47,9 @@ class BenchCommandTest {
                 .isEqualTo(2 * report.at("/writes/acknowledged").asLong());
         assertThat(report.at("/teams/live/wait_ms/p99").asDouble()).isPositive();
         assertThat(report.at("/cores/servers").asDouble()).isPositive();
+        assertThat(report.at("/trace/stages").fieldNames())
+                .toIterable()
+                .containsSubsequence("arrived", "gathered", "encoded", "applied", "merged", "sent", "delivered");
         assertThat(report.at("/cursor_bytes_max").asInt()).isBetween(1, 48);
         assertThat(report.at("/partition_reads/total").asLong()).isPositive();
         assertThat(report.at("/partition_reads/empty").asText()).isEqualTo("0");

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.host.real.Pauses;
+import braid.host.Loop;
 import braid.host.real.NettyLoop;
 import braid.peer.Counters;
 import java.io.IOException;
@@ -14,11 +16,18 @@ final class ProcessCounters {
 
     private ProcessCounters() {}
 
-    static void addTo(Counters counters, List<NettyLoop> loops) {
+    static void addTo(Counters counters, Loop loop, List<NettyLoop> loops) {
         counters.add(
                 "internal_errors_total",
                 () -> loops.stream().mapToLong(NettyLoop::internalErrors).sum());
         counters.add("process_cpu_micros_total", ProcessCounters::cpuMicros);
+        counters.add("collector_pause_micros_total", Pauses::collectorMicros);
+        long withheldBefore = Pauses.withheldMicros();
+        counters.add("withheld_cpu_micros_total", () -> Pauses.withheldMicros() - withheldBefore);
+        counters.tracer().watchPausesWith(() -> Pauses.watchCollector(micros -> {
+            long endedAt = loop.nowMicros();
+            loop.execute(() -> counters.tracer().onPaused(micros, endedAt));
+        }));
         counters.add("resident_bytes", () -> statusBytes("VmRSS:"));
         counters.add("peak_resident_bytes", () -> statusBytes("VmHWM:"));
     }

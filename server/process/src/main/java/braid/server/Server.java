@@ -122,7 +122,7 @@ public final class Server implements AutoCloseable {
                 }
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
-                ProcessCounters.addTo(node.context().counters(), loops);
+                ProcessCounters.addTo(node.context().counters(), host.loop(), loops);
                 Tenants tenants = node.context().counters().tenants();
                 long placesOfAPort =
                         sockets.places() / (1 + Frontend.allIn(file).size());

@@ -1,5 +1,7 @@
 package braid.bench.cluster;
 
+import braid.bench.system.ServerTrace;
+import java.util.function.LongSupplier;
 import braid.bench.load.Keys;
 import braid.bench.system.Assignment;
 import braid.bench.system.BenchWrite;
@@ -185,6 +187,19 @@ public final class BraidTarget implements Target {
             stats.counters().forEach(counter -> values.put(counter.name(), counter.value()));
         });
         return counters;
+    }
+
+    @Override
+    public Map<String, ServerTrace> traces(List<String> servers, int oneIn, LongSupplier clock) {
+        Map<String, ServerTrace> traces = new ConcurrentHashMap<>();
+        Futures.all(servers.stream()
+                        .map(address -> nodeCalls
+                                .over(address, link -> NodeTraces.take(link, oneIn, clock), 0)
+                                .thenAccept(trace -> traces.put(address, trace))
+                                .exceptionally(downOrOlder -> null))
+                        .toList())
+                .join();
+        return traces;
     }
 
     @Override

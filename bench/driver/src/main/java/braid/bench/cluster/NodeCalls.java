@@ -1,5 +1,6 @@
 package braid.bench.cluster;
 
+import java.util.function.Function;
 import braid.host.real.NettyLoop;
 import braid.link.Dispatcher;
 import braid.link.Futures;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks one particular node: the client library would try others. */
 final class NodeCalls {
-    private static final long TIMEOUT_MICROS = 2_000_000;
+    static final long TIMEOUT_MICROS = 2_000_000;
 
     private final NettyLoop loop;
     private final CompletableFuture<Links> links;
@@ -26,10 +27,15 @@ final class NodeCalls {
     }
 
     <R extends Message> CompletableFuture<R> call(String address, Request<R> request, long retryMicros) {
+        return over(address, link -> link.call(request, TIMEOUT_MICROS), retryMicros);
+    }
+
+    /** Holds a conversation on a link of its own. */
+    <R> CompletableFuture<R> over(String address, Function<Link, CompletableFuture<R>> talk, long retryMicros) {
         return links.thenComposeAsync(
                 dialler -> Futures.retrying(loop, retryMicros, () -> {
                     Link link = dialler.dial(address);
-                    return link.call(request, TIMEOUT_MICROS).whenComplete((reply, failure) -> link.close());
+                    return talk.apply(link).whenComplete((reply, failure) -> link.close());
                 }),
                 loop);
     }

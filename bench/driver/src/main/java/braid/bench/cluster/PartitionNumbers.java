@@ -45,6 +45,12 @@ final class PartitionNumbers implements Logs {
         return Optional.of(tables.get(table));
     }
 
+    @Override
+    public int shardOf(int log) {
+        int table = tableOf(log);
+        return tables.get(table).shardOf(log - firstByIndex[table]);
+    }
+
     String tableName(int table) {
         return tables.get(table).name();
     }

@@ -36,6 +36,7 @@ final class ScannedBatch implements DeliveredBatch {
         ChangeFormat change = scan.bytes();
         window.log = logs.ofPartitionId(scan.partitionId());
         window.sequence = scan.sequence();
+        window.stamp = scan.stamp();
         window.isDelete = change.valueLength() < 0;
         window.setKey(change.array(), change.keyOffset(), change.keyLength());
         if (window.isDelete) { // The value of its one header ends the headers.

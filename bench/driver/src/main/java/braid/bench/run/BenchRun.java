@@ -39,6 +39,7 @@ public final class BenchRun {
     private final Observer observer;
     private final Writers writers;
     private final Usage usage;
+    private final Supplier<List<String>> servers;
     private final Events events;
     private final List<Timeline> waitsBySet = new ArrayList<>();
     /** The set of each of the workload's teams, whether it is in this generator or not. */
@@ -49,6 +50,7 @@ public final class BenchRun {
 
     private BenchRun(Stage stage, List<Writers.Writer> clients, Supplier<List<String>> servers, Observer observer) {
         this.stage = stage;
+        this.servers = servers;
         this.observer = observer;
         workload = stage.workload();
         crew = stage.clock().crew();
@@ -136,6 +138,7 @@ public final class BenchRun {
     private Report conduct() throws InterruptedException {
         stage.target().onFailure(cause -> stage.fail("A thread of the clients", cause));
         scripts.add(usage.start());
+        scripts.add(stage.traces().start(stage, servers));
         teams.forEach(team -> scripts.add(stage.spawn("Team " + team.name, new TeamScript(stage, team)::run)));
         scripts.add(stage.spawn("The events", events::run));
         writers.start();

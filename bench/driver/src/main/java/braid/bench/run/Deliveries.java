@@ -16,6 +16,7 @@ final class Deliveries {
     int count;
     int[] logs = {};
     long[] sequences = {};
+    long[] stamps = {};
     long[] contents = {};
     /** When each change was due, in microseconds from the start of the warm-up. */
     long[] dues = {};
@@ -44,6 +45,7 @@ final class Deliveries {
         for (int end = at + most; at < end && batch.next(window); at++) {
             logs[at] = window.log;
             sequences[at] = window.sequence;
+            stamps[at] = window.stamp;
             contents[at] = fingerprints.content(window);
             dues[at] = ValueGenerator.dueOf(window.bodyArray, window.bodyOffset, window.bodyLength);
         }
@@ -55,6 +57,7 @@ final class Deliveries {
             int size = 2 * count + STRETCH;
             logs = Arrays.copyOf(logs, size);
             sequences = Arrays.copyOf(sequences, size);
+            stamps = Arrays.copyOf(stamps, size);
             contents = Arrays.copyOf(contents, size);
             dues = Arrays.copyOf(dues, size);
             times = Arrays.copyOf(times, size / STRETCH);

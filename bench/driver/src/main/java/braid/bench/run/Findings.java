@@ -1,5 +1,7 @@
 package braid.bench.run;
 
+import braid.bench.trace.Sightings;
+import braid.bench.measure.NodeSpans;
 import braid.bench.check.DeliveryTally;
 import braid.bench.measure.CatchUps.CatchUp;
 import braid.bench.measure.Delays;
@@ -15,7 +17,9 @@ record Findings(
         long[] orderSample,
         long clockErrorMicros,
         Usage.Figures usage,
-        Usage.Figures servers) {
+        Usage.Figures servers,
+        Map<String, List<NodeSpans.Sample>> byServer,
+        Sightings trace) {
 
     /** One set of teams: what its feed must hold of this generator's writes, and what its workers here got. */
     record OfSet(DeliveryTally acknowledged, List<OfTeam> teams, Map<Integer, Delays> waits) {}

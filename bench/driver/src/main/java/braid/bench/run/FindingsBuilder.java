@@ -50,7 +50,9 @@ final class FindingsBuilder {
                 writers.sample.toArray(),
                 stage.clock().crew().takeClockErrorMicros(),
                 usage.ofGenerator(),
-                usage.ofServers());
+                usage.ofServers(),
+ usage.nodeSpans.pack(),
+ stage.traces().sightings());
     }
 
     private Findings.OfTeam findings(Team team, BitSet feed) {

@@ -1,5 +1,6 @@
 package braid.bench.run;
 
+import braid.bench.trace.TraceReport;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -42,13 +43,15 @@ public record Report(ObjectNode json) {
                 json.at("/generators/wait_error_ms")));
         lines.add(String.format(
                 Locale.ROOT,
-                "cores: servers %s, clients %s; largest server %,d MB; partition reads %s, empty %s; cursor %s bytes",
+                "cores: servers %s, clients %s, withheld %s; largest server %,d MB; partition reads %s, empty %s; cursor %s bytes",
                 json.at("/cores/servers").asText("unknown"),
                 json.at("/cores/clients").asText("unknown"),
+ json.at("/cores/withheld").asText("unknown"),
                 json.at("/peak_memory_bytes/largest_server").asLong() / 1_000_000,
                 json.at("/partition_reads/total").asText("unknown"),
                 json.at("/partition_reads/empty").asText("unknown"),
                 json.path("cursor_bytes_max")));
+        lines.addAll(TraceReport.describe(json.path("trace")));
         json.path("violations").valueStream().limit(8).forEach(reason -> lines.add("FAILED: " + reason.asText()));
         if (isOk()) {
             lines.add(String.format(

@@ -1,5 +1,6 @@
 package braid.bench.run;
 
+import braid.bench.trace.TraceReport;
 import braid.bench.check.DeliveryTally;
 import braid.bench.check.OrderSample;
 import braid.bench.measure.CatchUps.CatchUp;
@@ -69,6 +70,8 @@ final class ReportWriter {
                         .max()
                         .orElse(0));
         writeUsage(usage.ofProcesses(), servers);
+        TraceReport.write(parts.stream().map(Findings::trace).toList(), report);
+        SpanReport.write(parts, workload.measure(), report.putArray("spans"));
         ArrayNode list = report.putArray("events");
         events.forEach(outcome -> writeEvent(outcome, list.addObject(), ranToEnd));
         writeGenerators();
@@ -144,8 +147,13 @@ final class ReportWriter {
     }
 
     private void writeUsage(Usage.Figures processes, Usage.Figures servers) {
-        Usage.Figures machine = stage.target().processes().isPresent() ? processes : servers;
+        boolean isLocal = stage.target().processes().isPresent();
+        Usage.Figures machine = isLocal ? processes : servers;
+        // Local servers share the generator's machine, and each would report the same.
+        long withheld = (!isLocal ? servers.measured().getOrDefault(Counter.WITHHELD_MICROS, 0L) : 0)
+                + parts.stream().mapToLong(part -> part.usage().measured().getOrDefault(Counter.WITHHELD_MICROS, 0L)).sum();
         report.putObject("cores")
+                .put("withheld", cores(withheld))
                 .put("servers", cores(machine.measured().get(Counter.CPU_MICROS)))
                 .put(
                         "busiest_client",

@@ -9,12 +9,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What all the parts of one run share. */
-record Stage(Workload workload, Target target, RunClock clock, Violations violations, ExecutorService threads) {
+record Stage(Workload workload, Target target, RunClock clock, Violations violations, ExecutorService threads, Traces traces) {
     private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
 
     /** Work that sleeps and blocks, and is interrupted when the run ends. */
     interface Script {
         void run() throws Exception;
+    }
+
+    Stage(Workload workload, Target target, RunClock clock, Violations violations, ExecutorService threads) {
+        this(workload, target, clock, violations, threads, new Traces(workload, clock));
     }
 
     /** Runs a script on a thread of its own. If it throws, the run fails; the result completes either way. */

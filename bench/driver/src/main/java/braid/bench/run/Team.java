@@ -185,6 +185,7 @@ final class Team {
                 return false;
             }
             Deliveries taken = Deliveries.read(batch, allowed, stage.clock());
+            stage.traces().onDelivered(stage, batch.stream(), taken);
             allowance.spend(taken.count);
             accept(batch.stream(), taken, batch.cursor());
             return taken.count < allowed;

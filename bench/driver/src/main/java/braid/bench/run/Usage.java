@@ -1,5 +1,7 @@
 package braid.bench.run;
 
+import braid.host.real.Pauses;
+import braid.bench.measure.NodeSpans;
 import braid.bench.measure.HistoryReads;
 import braid.bench.measure.ProcessUsage;
 import braid.bench.measure.Totals;
@@ -61,6 +63,7 @@ final class Usage {
     }
 
     final HistoryReads historyReads = new HistoryReads();
+    final NodeSpans nodeSpans = new NodeSpans();
 
     private final Stage stage;
     private final Meter generator = new Meter(this::sampleGenerator, (askedAt, sums) -> {});
@@ -71,7 +74,7 @@ final class Usage {
 
     Usage(Stage stage, Supplier<List<String>> addresses) {
         this.stage = stage;
-        servers = new Meter(() -> stage.target().counters(addresses.get()), this::noteHistory);
+        servers = new Meter(() -> sampleServers(addresses.get()), this::noteHistory);
     }
 
     /** Starts sampling; the result completes after the measured span. */
@@ -130,14 +133,17 @@ final class Usage {
         }
     }
 
+    private Map<String, Map<String, Long>> sampleServers(List<String> addresses) {
+        double askedAt = stage.clock().seconds();
+        Map<String, Map<String, Long>> sample = stage.target().counters(addresses);
+        sample.forEach((server, counters) -> nodeSpans.add(server, askedAt, counters));
+        return sample;
+    }
+
     private Map<String, Map<String, Long>> sampleGenerator() {
         Map<String, Long> counters = ProcessUsage.of(ProcessHandle.current().pid());
-        counters.put(
-                GC_MILLIS,
-                ManagementFactory.getGarbageCollectorMXBeans().stream()
-                        .filter(collector -> !collector.getName().endsWith("Cycles")) // Those are not pauses.
-                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                        .sum());
+        counters.put(GC_MILLIS, Pauses.collectorMicros() / 1000);
+        counters.put(Counter.WITHHELD_MICROS, Pauses.withheldMicros());
         return Map.of("generator", counters);
     }
 

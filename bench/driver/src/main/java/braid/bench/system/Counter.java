@@ -8,6 +8,8 @@ public final class Counter {
     public static final String RISING = "_total";
 
     public static final String CPU_MICROS = "process_cpu_micros_total";
+    public static final String PAUSE_MICROS = "collector_pause_micros_total";
+    public static final String WITHHELD_MICROS = "withheld_cpu_micros_total";
     public static final String PEAK_RESIDENT_BYTES = "peak_resident_bytes";
     public static final String DISK_READ_BYTES = "disk_read_bytes_total";
     public static final String DISK_WRITTEN_BYTES = "disk_written_bytes_total";

@@ -4,6 +4,9 @@ package braid.bench.system;
 public final class Delivery {
     public int log;
     public long sequence;
+    /** Stays 0 in a system without stamps. */
+    public long stamp;
+
     public boolean isDelete;
     public byte[] keyArray = {};
     public int keyOffset;

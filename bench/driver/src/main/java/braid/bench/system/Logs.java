@@ -15,6 +15,11 @@ public interface Logs {
 
     String name(int log);
 
+    /** Returns the shard in whose entries the servers trace a log's changes. */
+    default int shardOf(int log) {
+        return -1;
+    }
+
     /** Returns one of the workload's tables as the system has it, if its keys pick its partitions. */
     default Optional<Table> table(int table) {
         return Optional.empty();

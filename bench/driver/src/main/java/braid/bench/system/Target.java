@@ -1,5 +1,6 @@
 package braid.bench.system;
 
+import java.util.function.LongSupplier;
 import braid.bench.workload.Workload.TeamSet;
 import braid.bench.workload.WorkloadEvent;
 import java.util.List;
@@ -51,6 +52,11 @@ public interface Target extends AutoCloseable {
      * those that it understands.
      */
     default Map<String, Map<String, Long>> counters(List<String> servers) {
+        return Map.of();
+    }
+
+    /** Takes the marks of each of these servers that answers, and has them go on marking one millisecond in so many. */
+    default Map<String, ServerTrace> traces(List<String> servers, int oneIn, LongSupplier clock) {
         return Map.of();
     }
 
