@@ -1,8 +1,8 @@
 package braid.fanout;
 
-import braid.model.TraceMark.Point;
 import braid.link.Gather;
 import braid.model.Page;
+import braid.model.TraceMark.Point;
 import braid.peer.NodeContext;
 import java.util.LinkedHashSet;
 import java.util.List;

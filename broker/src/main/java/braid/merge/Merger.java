@@ -2,7 +2,6 @@ package braid.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.model.TraceMark.Point;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ChangeDates;
@@ -16,6 +15,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Fencing;

@@ -48,7 +48,8 @@ public final class Tracer {
     /** Hands over the marks so far, and goes on as asked. */
     public Trace take(TakeTrace request) {
         if (request.oneIn() < 0) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A trace cannot sample one in " + request.oneIn() + ".");
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "A trace cannot sample one in " + request.oneIn() + ".");
         }
         List<TraceMark> taken = new ArrayList<>(marks.size());
         marks.forEach((place, micros) -> taken.add(new TraceMark(place.point, place.key, place.stamp, micros)));

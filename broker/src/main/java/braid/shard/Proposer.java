@@ -1,7 +1,5 @@
 package braid.shard;
 
-import braid.peer.Tracer;
-import braid.model.TraceMark.Point;
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
@@ -13,6 +11,8 @@ import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
+import braid.peer.Tracer;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;

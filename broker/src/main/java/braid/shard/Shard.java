@@ -3,7 +3,6 @@ package braid.shard;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import braid.model.TraceMark.Point;
 import braid.catalog.Catalog;
 import braid.history.Manifest;
 import braid.host.HeapShare;
@@ -13,6 +12,7 @@ import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Batch;

@@ -1,6 +1,5 @@
 package braid.node;
 
-import braid.protocol.StatsProtocol.TakeTrace;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -29,6 +28,7 @@ import braid.peer.Peers;
 import braid.peer.RoundMeter;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
+import braid.protocol.StatsProtocol.TakeTrace;
 import braid.proxy.Proxy;
 import braid.proxy.RelayAssigner;
 import braid.proxy.Router;
@@ -135,7 +135,10 @@ public final class Node {
         dispatcher.serve(
                 GetStats.class,
                 (link, get) -> CompletableFuture.completedFuture(new Stats(config.id(), counters.read())));
-        dispatcher.serve(TakeTrace.class, (link, take) -> CompletableFuture.completedFuture(counters.tracer().take(take)));
+        dispatcher.serve(
+                TakeTrace.class,
+                (link, take) ->
+                        CompletableFuture.completedFuture(counters.tracer().take(take)));
         links.listen(config.listen());
     }
 

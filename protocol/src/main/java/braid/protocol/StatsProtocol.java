@@ -1,7 +1,7 @@
 package braid.protocol;
 
-import braid.model.TraceMark;
 import braid.link.Request;
+import braid.model.TraceMark;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;

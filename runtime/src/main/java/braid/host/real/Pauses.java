@@ -18,9 +18,10 @@ public final class Pauses {
     private static final int STEAL_FIELD = 8;
     private static final long MICROS_IN_A_JIFFY = 10_000;
 
-    private static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> !collector.getName().endsWith("Cycles")) // Those run beside the program.
-            .toList();
+    private static final List<GarbageCollectorMXBean> COLLECTORS =
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                    .filter(collector -> !collector.getName().endsWith("Cycles")) // Those run beside the program.
+                    .toList();
 
     private Pauses() {}
 

@@ -1,8 +1,8 @@
 package braid.server;
 
-import braid.host.real.Pauses;
 import braid.host.Loop;
 import braid.host.real.NettyLoop;
+import braid.host.real.Pauses;
 import braid.peer.Counters;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,10 +24,11 @@ final class ProcessCounters {
         counters.add("collector_pause_micros_total", Pauses::collectorMicros);
         long withheldBefore = Pauses.withheldMicros();
         counters.add("withheld_cpu_micros_total", () -> Pauses.withheldMicros() - withheldBefore);
-        counters.tracer().watchPausesWith(() -> Pauses.watchCollector(micros -> {
-            long endedAt = loop.nowMicros();
-            loop.execute(() -> counters.tracer().onPaused(micros, endedAt));
-        }));
+        counters.tracer()
+                .watchPausesWith(() -> Pauses.watchCollector(micros -> {
+                    long endedAt = loop.nowMicros();
+                    loop.execute(() -> counters.tracer().onPaused(micros, endedAt));
+                }));
         counters.add("resident_bytes", () -> statusBytes("VmRSS:"));
         counters.add("peak_resident_bytes", () -> statusBytes("VmHWM:"));
     }

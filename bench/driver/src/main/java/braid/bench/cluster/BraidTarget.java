@@ -1,7 +1,5 @@
 package braid.bench.cluster;
 
-import braid.bench.system.ServerTrace;
-import java.util.function.LongSupplier;
 import braid.bench.load.Keys;
 import braid.bench.system.Assignment;
 import braid.bench.system.BenchWrite;
@@ -9,6 +7,7 @@ import braid.bench.system.Logs;
 import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
+import braid.bench.system.ServerTrace;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.TeamSet;
@@ -40,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package braid.bench.cluster;
 
-import java.util.function.Function;
 import braid.host.real.NettyLoop;
 import braid.link.Dispatcher;
 import braid.link.Futures;
@@ -11,6 +10,7 @@ import braid.link.Links;
 import braid.link.Request;
 import braid.wire.Message;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Asks one particular node: the client library would try others. */
 final class NodeCalls {

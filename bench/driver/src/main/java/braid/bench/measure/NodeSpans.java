@@ -39,8 +39,8 @@ public final class NodeSpans {
                 seconds,
                 last.cpuMicros + rise.applyAsLong(Counter.CPU_MICROS),
                 last.grownBytes + rise.applyAsLong(Counter.HISTORY_STORED_BYTES),
- last.pauseMicros + rise.applyAsLong(Counter.PAUSE_MICROS),
- last.withheldMicros + rise.applyAsLong(Counter.WITHHELD_MICROS)));
+                last.pauseMicros + rise.applyAsLong(Counter.PAUSE_MICROS),
+                last.withheldMicros + rise.applyAsLong(Counter.WITHHELD_MICROS)));
     }
 
     public synchronized Map<String, List<Sample>> pack() {
@@ -63,8 +63,8 @@ public final class NodeSpans {
                 : Optional.of(new Rates(
                         (last.cpuMicros - first.cpuMicros) / 1e6 / seconds,
                         (last.grownBytes - first.grownBytes) / seconds,
- (last.pauseMicros - first.pauseMicros) / 1e6 / seconds,
- (last.withheldMicros - first.withheldMicros) / 1e6 / seconds));
+                        (last.pauseMicros - first.pauseMicros) / 1e6 / seconds,
+                        (last.withheldMicros - first.withheldMicros) / 1e6 / seconds));
     }
 
     private static Sample nearest(List<Sample> samples, double seconds) {

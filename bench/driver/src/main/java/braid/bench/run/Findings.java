@@ -1,10 +1,10 @@
 package braid.bench.run;
 
-import braid.bench.trace.Sightings;
-import braid.bench.measure.NodeSpans;
 import braid.bench.check.DeliveryTally;
 import braid.bench.measure.CatchUps.CatchUp;
 import braid.bench.measure.Delays;
+import braid.bench.measure.NodeSpans;
+import braid.bench.trace.Sightings;
 import java.util.List;
 import java.util.Map;
 

@@ -51,8 +51,8 @@ final class FindingsBuilder {
                 stage.clock().crew().takeClockErrorMicros(),
                 usage.ofGenerator(),
                 usage.ofServers(),
- usage.nodeSpans.pack(),
- stage.traces().sightings());
+                usage.nodeSpans.pack(),
+                stage.traces().sightings());
     }
 
     private Findings.OfTeam findings(Team team, BitSet feed) {

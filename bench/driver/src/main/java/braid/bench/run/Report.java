@@ -46,7 +46,7 @@ public record Report(ObjectNode json) {
                 "cores: servers %s, clients %s, withheld %s; largest server %,d MB; partition reads %s, empty %s; cursor %s bytes",
                 json.at("/cores/servers").asText("unknown"),
                 json.at("/cores/clients").asText("unknown"),
- json.at("/cores/withheld").asText("unknown"),
+                json.at("/cores/withheld").asText("unknown"),
                 json.at("/peak_memory_bytes/largest_server").asLong() / 1_000_000,
                 json.at("/partition_reads/total").asText("unknown"),
                 json.at("/partition_reads/empty").asText("unknown"),

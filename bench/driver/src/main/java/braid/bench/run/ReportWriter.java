@@ -1,6 +1,5 @@
 package braid.bench.run;
 
-import braid.bench.trace.TraceReport;
 import braid.bench.check.DeliveryTally;
 import braid.bench.check.OrderSample;
 import braid.bench.measure.CatchUps.CatchUp;
@@ -8,6 +7,7 @@ import braid.bench.measure.Delays;
 import braid.bench.measure.HistoryReads;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Counter;
+import braid.bench.trace.TraceReport;
 import braid.bench.workload.Workload;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -151,7 +151,9 @@ final class ReportWriter {
         Usage.Figures machine = isLocal ? processes : servers;
         // Local servers share the generator's machine, and each would report the same.
         long withheld = (!isLocal ? servers.measured().getOrDefault(Counter.WITHHELD_MICROS, 0L) : 0)
-                + parts.stream().mapToLong(part -> part.usage().measured().getOrDefault(Counter.WITHHELD_MICROS, 0L)).sum();
+                + parts.stream()
+                        .mapToLong(part -> part.usage().measured().getOrDefault(Counter.WITHHELD_MICROS, 0L))
+                        .sum();
         report.putObject("cores")
                 .put("withheld", cores(withheld))
                 .put("servers", cores(machine.measured().get(Counter.CPU_MICROS)))

@@ -9,7 +9,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What all the parts of one run share. */
-record Stage(Workload workload, Target target, RunClock clock, Violations violations, ExecutorService threads, Traces traces) {
+record Stage(
+        Workload workload,
+        Target target,
+        RunClock clock,
+        Violations violations,
+        ExecutorService threads,
+        Traces traces) {
     private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
 
     /** Work that sleeps and blocks, and is interrupted when the run ends. */

@@ -1,14 +1,12 @@
 package braid.bench.run;
 
-import braid.host.real.Pauses;
-import braid.bench.measure.NodeSpans;
 import braid.bench.measure.HistoryReads;
+import braid.bench.measure.NodeSpans;
 import braid.bench.measure.ProcessUsage;
 import braid.bench.measure.Totals;
 import braid.bench.system.Counter;
 import braid.bench.system.Processes;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
+import braid.host.real.Pauses;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

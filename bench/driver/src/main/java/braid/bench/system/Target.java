@@ -1,12 +1,12 @@
 package braid.bench.system;
 
-import java.util.function.LongSupplier;
 import braid.bench.workload.Workload.TeamSet;
 import braid.bench.workload.WorkloadEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A running system that has a workload's tables and main feed. Any thread may call it, and calls may block. */
 public interface Target extends AutoCloseable {

@@ -41,7 +41,8 @@ public final class TraceReport {
         byStage.forEach((stage, legs) -> medians.put(stage, at(sorted(legs), 50)));
         worstLegs = slowest.stream()
                 .map(way -> Collections.max(
-                        way.legs(), Comparator.comparingLong(leg -> leg.micros() - medians.getOrDefault(leg.stage(), 0L))))
+                        way.legs(),
+                        Comparator.comparingLong(leg -> leg.micros() - medians.getOrDefault(leg.stage(), 0L))))
                 .toList();
     }
 
@@ -53,7 +54,8 @@ public final class TraceReport {
                 .sorted(Comparator.comparingLong(Way::waited))
                 .toList();
         if (!byWait.isEmpty()) {
-            long error = parts.stream().mapToLong(Sightings::clockErrorMicros).max().orElseThrow();
+            long error =
+                    parts.stream().mapToLong(Sightings::clockErrorMicros).max().orElseThrow();
             new TraceReport(byWait).writeTo(report.putObject("trace").put("clock_error_ms", error / 1e3));
         }
     }
@@ -94,13 +96,17 @@ public final class TraceReport {
 
     private void writeTo(ObjectNode out) {
         out.put("deliveries", all.size());
-        writeTimes(all.stream().mapToLong(Way::waited).toArray(), legsOf(slowest).toList(), out.putObject("wait"));
+        writeTimes(
+                all.stream().mapToLong(Way::waited).toArray(), legsOf(slowest).toList(), out.putObject("wait"));
         ObjectNode stages = out.putObject("stages");
         Stream.concat(Ways.POINTS.stream().map(Point::label), Stream.of(Ways.DELIVERED))
                 .filter(byStage::containsKey)
                 .forEach(stage -> writeStage(stage, stages.putObject(stage)));
         ArrayNode culprits = out.putArray("culprits");
-        worstLegs.stream().collect(groupingBy(leg -> List.of(leg.stage(), leg.process()), counting())).entrySet().stream()
+        worstLegs.stream()
+                .collect(groupingBy(leg -> List.of(leg.stage(), leg.process()), counting()))
+                .entrySet()
+                .stream()
                 .sorted(Map.Entry.<List<String>, Long>comparingByValue().reversed())
                 .limit(CULPRITS)
                 .forEach(culprit -> culprits.addObject()
@@ -111,8 +117,15 @@ public final class TraceReport {
 
     private void writeStage(String stage, ObjectNode out) {
         List<Leg> legs = byStage.getOrDefault(stage, List.of());
-        writeTimes(sorted(legs), legsOf(slowest).filter(leg -> leg.stage().equals(stage)).toList(), out);
-        out.put("held_up", shareOfSlowest(worstLegs.stream().filter(leg -> leg.stage().equals(stage)).count()));
+        writeTimes(
+                sorted(legs),
+                legsOf(slowest).filter(leg -> leg.stage().equals(stage)).toList(),
+                out);
+        out.put(
+                "held_up",
+                shareOfSlowest(worstLegs.stream()
+                        .filter(leg -> leg.stage().equals(stage))
+                        .count()));
         ObjectNode each = out.putObject("by_process");
         new TreeMap<>(legs.stream().collect(groupingBy(Leg::process))).forEach((process, own) -> {
             long[] micros = sorted(own);

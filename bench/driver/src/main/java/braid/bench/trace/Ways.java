@@ -99,7 +99,8 @@ final class Ways {
 
     private long paused(String process, long from, long to) {
         long micros = 0;
-        for (var pause : pauses.getOrDefault(process, new TreeMap<>()).tailMap(from).entrySet()) {
+        for (var pause :
+                pauses.getOrDefault(process, new TreeMap<>()).tailMap(from).entrySet()) {
             if (pause.getValue() >= to) {
                 break;
             }

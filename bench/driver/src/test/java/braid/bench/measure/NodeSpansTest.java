@@ -18,7 +18,8 @@ class NodeSpansTest {
                     Map.of(
                             Counter.CPU_MICROS,
                             second * 1_500_000L,
- Counter.PAUSE_MICROS, second * 5000L,
+                            Counter.PAUSE_MICROS,
+                            second * 5000L,
                             Counter.HISTORY_STORED_BYTES,
                             second == 20 ? 0 : second * 100L));
             spans.add("late", second, second < 6 ? Map.of() : Map.of(Counter.CPU_MICROS, second * 500_000L));

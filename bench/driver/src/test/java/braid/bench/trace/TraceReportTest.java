@@ -52,7 +52,8 @@ class TraceReportTest {
         mark("relay", Point.SENT, STREAM, stamp - 1, 1000);
         deliveries.add(new Delivered(SHARD, STREAM, stamp, 0, 3000));
 
-        assertThat(TraceReport.describe(report()).get(0)).endsWith(": applied 1.00/1.0, sent 0.00/0.0, delivered 2.00/2.0");
+        assertThat(TraceReport.describe(report()).get(0))
+                .endsWith(": applied 1.00/1.0, sent 0.00/0.0, delivered 2.00/2.0");
     }
 
     private void mark(String process, Point point, int key, long stamp, long micros) {
