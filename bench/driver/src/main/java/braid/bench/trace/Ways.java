@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 final class Ways {
     static final String DELIVERED = "delivered";
 
-    static final List<Point> POINTS = List.of(Point.values()).subList(0, Point.PAUSED.ordinal());
+    static final List<Point> POINTS = List.copyOf(EnumSet.range(Point.PROXIED, Point.SENT));
 
     /**
      * The part of a wait that ended at a point, on {@code process}.
