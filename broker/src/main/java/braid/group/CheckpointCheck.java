@@ -6,6 +6,7 @@ import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.model.Cursor;
 import braid.model.Feed;
+import braid.model.SlotShards;
 import braid.shard.LossJudge;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ final class CheckpointCheck {
         }
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         older.forEach(at -> shardsOf.put(at.stream(), new BitSet()));
-        feed.keptLayouts().forEach(layout -> feed.markShards(layout, shardsOf::get));
+        feed.keptLayouts().forEach(layout -> feed.markShards(layout, SlotShards.FOUNDING, shardsOf::get));
         return judge.confirmAll(older.stream()
                         .filter(at -> isConcerned(at, feed, shardsOf.getOrDefault(at.stream(), new BitSet())))
                         .toList())

@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -235,7 +236,7 @@ final class LagMeter {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
         Map<Integer, PartitionSet> partitions =
-                feed.partitionsOf(place.stream, feed.layouts().get(0));
+                feed.partitionsOf(place.stream, feed.layouts().get(0), SlotShards.FOUNDING);
         step.counts += partitions.size();
         if (place.offset < 0) {
             List<CompletableFuture<Long>> older = new ArrayList<>();

@@ -12,6 +12,8 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Lineage;
 import braid.model.PartitionSet;
+import braid.model.ShardMap;
+import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
@@ -113,7 +115,7 @@ public final class Locator {
                 return completedFuture(present);
             }
             BitSet all = new BitSet();
-            feed.markShards(feed.layout(), stream -> all);
+            feed.markShards(feed.layout(), SlotShards.FOUNDING, stream -> all);
             return ShardDates.of(context, all.stream().boxed().toList());
         });
     }
@@ -183,7 +185,7 @@ public final class Locator {
         for (View view : views) {
             for (Layout layout :
                     view.followsLayouts() ? feed.keptLayouts() : feed.layouts().subList(0, 1)) {
-                feed.partitionsOf(view.stream(), layout)
+                feed.partitionsOf(view.stream(), layout, SlotShards.FOUNDING)
                         .forEach((shard, set) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
                                 .add(set));
             }
@@ -281,13 +283,13 @@ public final class Locator {
             BitSet shards = shardsOf.apply(view.stream());
             if (view.stream() >= 0) {
                 wanted.set(view.stream());
-                shards.set(view.homeIn(feed));
+                shards.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
             } else if (view.stream() == View.WHOLE_FEED) {
-                feed.markShards(layout, stream -> shards);
+                feed.markShards(layout, SlotShards.FOUNDING, stream -> shards);
             } else {
-                shards.set(view.homeIn(feed));
+                shards.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
             }
         }
-        feed.markShards(layout, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
+        feed.markShards(layout, SlotShards.FOUNDING, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
     }
 }

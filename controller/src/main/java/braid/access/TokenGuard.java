@@ -133,7 +133,7 @@ final class TokenGuard implements Access {
 
     @Override
     public @Nullable String outage() {
-        return lease.isHeld() || context.catalog().shards() == 0
+        return lease.isHeld() || context.catalog().foundingShards() == 0
                 ? suspension.outage()
                 : lease.lapsed().getMessage();
     }
@@ -302,7 +302,8 @@ final class TokenGuard implements Access {
                             .map(shard -> withVisibleStalls(token, shard))
                             .toList(),
                     status.problems(),
-                    status.settings());
+                    status.settings(),
+                    status.moves());
         }
         return reply;
     }
@@ -331,7 +332,8 @@ final class TokenGuard implements Access {
                 shard.waitingFor(),
                 shard.stalls().stream()
                         .filter(stalled -> token.may(Level.SEE, stalled.feed()))
-                        .toList());
+                        .toList(),
+                shard.open());
     }
 
     private Client clientOf(Link link) {

@@ -5,6 +5,7 @@ import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
 import braid.model.Feed;
 import braid.model.PageReader;
+import braid.model.SlotShards;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,7 +76,7 @@ final class BatchCache {
         int recoveries = partition.numbering.recoveries();
         Map<Integer, ShardEnds> byShard =
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
-        return feed.partitionsOf(partition.stream, feed.layouts().get(0)).keySet().stream()
+        return feed.partitionsOf(partition.stream, feed.layouts().get(0), SlotShards.FOUNDING).keySet().stream()
                 .map(shard ->
                         byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
                 .toList();

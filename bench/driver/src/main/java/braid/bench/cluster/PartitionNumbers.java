@@ -48,7 +48,7 @@ final class PartitionNumbers implements Logs {
     @Override
     public int shardOf(int log) {
         int table = tableOf(log);
-        return tables.get(table).shardOf(log - firstByIndex[table]);
+        return tables.get(table).foundingShardOf(log - firstByIndex[table]);
     }
 
     String tableName(int table) {

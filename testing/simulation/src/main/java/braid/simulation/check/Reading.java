@@ -8,6 +8,7 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.View;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -256,7 +257,8 @@ public final class Reading {
     private boolean hasGivenAway(Feed feed, BitSet shards, Position position) {
         return !shards.isEmpty()
                 && view.existsIn(feed)
-                && view.partitionsAt(feed, position.stamp()).keySet().stream().noneMatch(shards::get);
+                && view.partitionsAt(feed, ShardMap.founding(feed.shards()), position.stamp()).keySet().stream()
+                        .noneMatch(shards::get);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {
