@@ -1,9 +1,9 @@
 package braid.fanout;
 
-import braid.model.TraceMark.Point;
 import braid.link.Link;
 import braid.model.Dates;
 import braid.model.Page;
+import braid.model.TraceMark.Point;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
 import java.util.HashMap;
