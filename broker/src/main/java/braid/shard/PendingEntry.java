@@ -25,6 +25,9 @@ final class PendingEntry {
         final Link sender;
         final Batch batch;
 
+        /** For the trace. */
+        final long arrivedAt;
+
         /** Whether it is in the entry's block, being neither a repeat, nor out of turn, nor refused. */
         boolean fresh;
 
@@ -34,14 +37,15 @@ final class PendingEntry {
         /** Null until it has passed the gate. */
         WriteGate.@Nullable Pass pass;
 
-        Write(Link sender, Batch batch) {
+        Write(Link sender, Batch batch, long arrivedAt) {
             this.sender = sender;
             this.batch = batch;
+            this.arrivedAt = arrivedAt;
         }
 
         /** Returns it as it was when gathered. Another thread may still be at work on this one. */
         Write again() {
-            Write copy = new Write(sender, batch);
+            Write copy = new Write(sender, batch, arrivedAt);
             copy.pass = pass;
             return copy;
         }
@@ -59,6 +63,9 @@ final class PendingEntry {
 
     /** The sessions with a refused batch. Their later ones are out of turn. */
     private @Nullable LongHashSet interrupted;
+
+    /** For the trace. */
+    long gatheredAt;
 
     private Bytes payload = Bytes.EMPTY;
 

@@ -11,6 +11,8 @@ import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
+import braid.peer.Tracer;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -45,6 +47,7 @@ final class Proposer {
     private final Shard shard;
     private final Replica replica;
     private final LeaderRounds leading;
+    private final Tracer tracer;
     private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
 
@@ -99,6 +102,7 @@ final class Proposer {
         this.shard = shard;
         this.replica = shard.replica();
         this.leading = leading;
+        this.tracer = leading.context.counters().tracer();
     }
 
     long gatheredBytes() {
@@ -107,7 +111,7 @@ final class Proposer {
 
     /** Takes a batch for a coming entry, or throws if it must come again later. */
     void add(Link sender, Batch batch) {
-        Write write = new Write(sender, batch);
+        Write write = new Write(sender, batch, tracer.now());
         if (refuseIfLate(write)) {
             return;
         }
@@ -168,7 +172,7 @@ final class Proposer {
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        drafts.add(new PendingEntry(
+        PendingEntry draft = new PendingEntry(
                 writes,
                 bytes,
                 pendingTerm,
@@ -177,8 +181,10 @@ final class Proposer {
                 leading.formats.next(shard.logs().watchedBounds(), bytes, writes.size()),
                 leading.context.host().calculator(),
                 shard.room().kib(),
-                shard.writerRoom().mostSessionsOf(shard)));
-        return drafts.getLast();
+                shard.writerRoom().mostSessionsOf(shard));
+        draft.gatheredAt = tracer.now();
+        drafts.add(draft);
+        return draft;
     }
 
     /** Takes the encoded drafts in the order in which they were made. */
@@ -214,6 +220,7 @@ final class Proposer {
                 }
             }
         }
+        trace(draft, stamp);
         proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
@@ -230,6 +237,14 @@ final class Proposer {
             gatheredBytes += last.bytes;
         }
         leading.flushSoon(this);
+    }
+
+    private void trace(PendingEntry draft, long stamp) {
+        if (tracer.samples(stamp) && !draft.writes.isEmpty()) {
+            draft.writes.forEach(write -> tracer.mark(Point.ARRIVED, shard.id(), stamp, write.arrivedAt));
+            tracer.mark(Point.GATHERED, shard.id(), stamp, draft.gatheredAt);
+            tracer.mark(Point.ENCODED, shard.id(), stamp);
+        }
     }
 
     /** Puts the shifts that this node has heard of into the log, ahead of the first stamp that has their lead. */

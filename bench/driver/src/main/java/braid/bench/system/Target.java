@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A running system that has a workload's tables and main feed. Any thread may call it, and calls may block. */
 public interface Target extends AutoCloseable {
@@ -51,6 +52,11 @@ public interface Target extends AutoCloseable {
      * those that it understands.
      */
     default Map<String, Map<String, Long>> counters(List<String> servers) {
+        return Map.of();
+    }
+
+    /** Takes the marks of each of these servers that answers, and has them go on marking one millisecond in so many. */
+    default Map<String, ServerTrace> traces(List<String> servers, int oneIn, LongSupplier clock) {
         return Map.of();
     }
 
