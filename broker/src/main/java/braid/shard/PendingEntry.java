@@ -97,7 +97,10 @@ final class PendingEntry {
         cores.runAll(checksOf(fresh, helpers + 1), helpers);
         Iterator<Write> inTurn = fresh.iterator();
         Block block = BlockEncoder.encode(
-                fresh.stream().map(write -> write.batch).toList(), batch -> admit(inTurn.next()), format, jobs -> cores.runAll(jobs, helpers));
+                fresh.stream().map(write -> write.batch).toList(),
+                batch -> admit(inTurn.next()),
+                format,
+                jobs -> cores.runAll(jobs, helpers));
         if (block.batches() > 0) {
             int size = block.receipts().length() + 64;
             for (Piece piece : block.pieces()) {
