@@ -3,6 +3,7 @@ package braid.fanout;
 import braid.link.Link;
 import braid.model.Dates;
 import braid.model.Page;
+import braid.model.TraceMark.Point;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,9 @@ final class PageDispatcher {
      * It waits for nothing more: the busier it is, the more arrives together.
      */
     void onPage(Flow flow, Page page, boolean trailing) {
+        if (flow.topic.relayed() && !trailing) {
+            context.counters().tracer().mark(Point.RELAYED, flow.topic.view().stream(), page);
+        }
         if (!flow.topic.relayed() || trailing || page.weight() >= LARGE_BYTES) {
             flow.pump();
             return;
@@ -103,6 +107,7 @@ final class PageDispatcher {
 
     private void count(Subscriber subscriber, Page page) {
         context.counters().waits().record(page, subscriber.subscribedAt, unsentAt);
+        context.counters().tracer().mark(Point.SENT, subscriber.topic.view().stream(), page);
         deliveredChanges += page.changes();
         deliveredBytes += page.weight();
     }
