@@ -5,9 +5,9 @@ public interface SlotShards {
     /** The shards with which the cluster formed, which have the slots only until their first move. */
     SlotShards FOUNDING = (start, end, visitor) -> {
         for (long from = start; from < end; ) {
-            int shard = (int) (from / Table.SLOTS_PER_SHARD);
+            long shard = from / Table.SLOTS_PER_SHARD;
             long to = Math.min(end, (shard + 1) * Table.SLOTS_PER_SHARD);
-            visitor.accept(shard, from, to);
+            visitor.accept((int) shard, from, to);
             from = to;
         }
     };
