@@ -23,6 +23,9 @@ public final class RegisterRoom {
         /** Above what the intakes' own limits on marks and rounds come to. */
         PRODUCERS(16, "records about Kafka producers"),
         TRIM_NOTES(6, "notes about trimmed feeds. Drop feeds that are not needed"),
+        WRITER_STATES(16, "named writers' states. Drop some that are not needed"),
+        /** Above what the limit on names comes to. */
+        WRITERS(4, "records about named writers"),
         /** The catalog, or in other shards fences and small notes. */
         CLUSTER(8, "records about feeds and nodes. Drop feeds that are not needed");
 
@@ -39,6 +42,8 @@ public final class RegisterRoom {
                 return GROUPS;
             } else if (key.startsWith("intake/") || key.startsWith("pinned/") || key.startsWith("offsets/")) {
                 return PRODUCERS;
+            } else if (key.startsWith(WriterMarks.PREFIX)) {
+                return key.startsWith(WriterMarks.CHECKPOINTS) ? WRITER_STATES : WRITERS;
             }
             return key.startsWith("trimmed/") ? TRIM_NOTES : CLUSTER;
         }

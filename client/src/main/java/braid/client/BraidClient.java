@@ -10,6 +10,9 @@ import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.NamedWriterProtocol;
+import braid.protocol.NamedWriterProtocol.WriterFound;
+import java.util.ArrayList;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.wire.Message;
@@ -43,6 +46,20 @@ public final class BraidClient implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(BraidClient.class);
 
+    /** What the builder said of links and writers. Each named writer has its own of both. */
+    private record Settings(
+            Network network,
+            List<String> servers,
+            String token,
+            String zone,
+            Consumer<BraidException> retryListener,
+            boolean searchesAddresses,
+            long writeBufferBytes,
+            boolean waitsWhenFull,
+            boolean waitsForDiskSpace) {}
+
+    private final Settings settings;
+    private final List<NamedWriter> namedWriters = new ArrayList<>();
     private final @Nullable NettyLoop ownLoop;
     private final long timeoutMicros;
     private final LoopGate gate;
@@ -56,14 +73,23 @@ public final class BraidClient implements AutoCloseable {
         this.ownLoop = ownLoop;
         this.timeoutMicros = TimeUnit.MICROSECONDS.convert(builder.timeout);
         this.gate = new LoopGate(loop);
-        this.nodes = new Nodes(loop, network, builder.servers, builder.token, builder.zone, timeoutMicros);
-        nodes.onRetry(builder.retryListener);
+        this.settings = builder.settings(network);
+        this.nodes = newNodes(loop);
         this.switchboard = new PageRouter(nodes);
-        this.writer =
-                new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
-        if (builder.searchesAddresses) {
-            AddressSearch.start(nodes);
+        this.writer = newWriter(nodes);
+    }
+
+    private Nodes newNodes(Loop loop) {
+        Nodes made = new Nodes(loop, settings.network, settings.servers, settings.token, settings.zone, timeoutMicros);
+        made.onRetry(settings.retryListener);
+        if (settings.searchesAddresses) {
+            AddressSearch.start(made);
         }
+        return made;
+    }
+
+    private Writer newWriter(Nodes through) {
+        return new Writer(gate, through, settings.writeBufferBytes, settings.waitsWhenFull, settings.waitsForDiskSpace);
     }
 
     /**
@@ -86,6 +112,36 @@ public final class BraidClient implements AutoCloseable {
     /** Returns the client's one writer. */
     public Writer writer() {
         return writer;
+    }
+
+    /** Opens a named writer, and waits until no earlier one of its name can save anything. That takes a leader in every shard. */
+    public NamedWriter namedWriter(String name) {
+        gate.checkMayBlock();
+        return gate.await(openNamedWriter(name));
+    }
+
+    /** Opens a named writer without waiting. */
+    public CompletableFuture<NamedWriter> openNamedWriter(String name) {
+        return gate.submit(() -> bidFor(name).thenApply(found -> {
+            Nodes own = newNodes(nodes.loop);
+            own.learn(nodes.known());
+            NamedWriter opened = new NamedWriter(name, found, gate, own, newWriter(own), namedWriters::remove);
+            namedWriters.add(opened);
+            return opened;
+        }));
+    }
+
+    public NamedWriters namedWriters() {
+        return new NamedWriters(this);
+    }
+
+    /** Takes a name's next epoch. */
+    CompletableFuture<WriterFound> claim(String name) {
+        return gate.submit(() -> bidFor(name));
+    }
+
+    private CompletableFuture<WriterFound> bidFor(String name) {
+        return NamedWriterProtocol.open(name, nodes.loop.random().nextLong(), nodes::call);
     }
 
     /** Opens a reader, and waits until its start is fixed. */
@@ -233,6 +289,7 @@ public final class BraidClient implements AutoCloseable {
             return;
         }
         writer.close(reason);
+        List.copyOf(namedWriters).forEach(named -> named.stop(reason));
         switchboard.close(reason);
         nodes.close(reason);
         gate.close(reason);
@@ -338,6 +395,11 @@ public final class BraidClient implements AutoCloseable {
             loop = shared;
             network = itsNetwork;
             return this;
+        }
+
+        private Settings settings(Network used) {
+            return new Settings(
+                    used, servers, token, zone, retryListener, searchesAddresses, writeBufferBytes, waitsWhenFull, waitsForDiskSpace);
         }
 
         public BraidClient build() {

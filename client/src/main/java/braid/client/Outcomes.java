@@ -9,6 +9,7 @@ import braid.protocol.WriteProtocol.Ack;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells callers what became of their writes, one by one and for each flush. Owned by the loop. */
@@ -17,6 +18,8 @@ final class Outcomes {
     private final boolean waitsForDiskSpace;
     private FlushInterval oldest;
     private volatile @Nullable BraidException failureSinceClosing;
+    private @Nullable Consumer<BraidException> onStopped;
+    private boolean stopped;
 
     Outcomes(WriteBuffer buffer, boolean waitsForDiskSpace) {
         this.buffer = buffer;
@@ -33,6 +36,22 @@ final class Outcomes {
     @Nullable
     BraidException failureSinceClosing() {
         return failureSinceClosing;
+    }
+
+    /** Has the first failure stop all sending, for a writer whose writes must leave no gap. */
+    void stopAtFirstFailure(Consumer<BraidException> listener) {
+        onStopped = listener;
+    }
+
+    boolean hasStopped() {
+        return stopped;
+    }
+
+    /** Settles a write that an earlier writer has saved. Its own result never completes. */
+    void skip(PendingWrites write) {
+        buffer.release(List.of(write));
+        write.generation().unsettled--;
+        completeFlushes();
     }
 
     void expect(PendingWrites write) {
@@ -60,6 +79,10 @@ final class Outcomes {
     }
 
     void fail(List<PendingWrites> writes, BraidException why) {
+        if (onStopped != null && !stopped && !writes.isEmpty()) {
+            stopped = true;
+            onStopped.accept(why);
+        }
         buffer.release(writes);
         if (!writes.isEmpty() && failureSinceClosing == null && buffer.isClosed()) {
             failureSinceClosing = why;

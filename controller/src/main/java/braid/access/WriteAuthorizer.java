@@ -15,6 +15,7 @@ import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.Write;
@@ -94,6 +95,10 @@ final class WriteAuthorizer {
     }
 
     private @Nullable BraidException refusalOf(Batch batch) {
+        Span span = batch.span();
+        if (span != null && !token.may(Level.WRITE, span.name())) {
+            return Rights.forbidden(token, Level.WRITE, span.name());
+        }
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); change.read(in)) {
                 int table = PartitionIds.table(in.readVarint());

@@ -23,5 +23,11 @@ public final class Limits {
     /** Tables ever created in one cluster. */
     public static final int TABLES = 65_534;
 
+    public static final int NAMED_WRITERS = 1000;
+    /** A change's position in the source of a named writer. */
+    public static final int POSITION_BYTES = 64;
+
+    public static final int WRITER_STATE_BYTES = 1 << 20;
+
     private Limits() {}
 }

@@ -1,0 +1,163 @@
+package braid.protocol;
+
+import static braid.protocol.Arguments.require;
+
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Named writers. Tags 1540 to 1554. Every request is safe to repeat.
+ *
+ * <p>A writer <em>claims</em> its name in every shard for an epoch, and learns each shard's {@link Mark}. It leaves out the changes
+ * that those cover, and sends the others in ordinary sessions, with a {@link Span} on each batch. A shard saves a batch only
+ * if it has the claimed epoch and begins at the shard's mark. So it saves no position twice, and none behind a gap.
+ */
+public final class NamedWriterProtocol implements Vocabulary.Protocol {
+    private static final int BIDS = 20;
+
+    /**
+     * Says that a batch has all of a name's changes for its shard that lie after one position, up to another. A shard refuses an
+     * older epoch with {@code CONFLICT}, and with {@code WRITER_FORGOTTEN} any other claim or mark than its own.
+     *
+     * @param after the shard's own mark, or empty if it has none
+     */
+    public record Span(String name, long epoch, Bytes after, Bytes through) {}
+
+    /**
+     * A name's changes up to a position are saved, for a range of slots.
+     *
+     * @param origin the shard that saved them. A shard that took over slots also keeps the marks of their former shards.
+     */
+    public record Mark(int origin, long fromSlot, long toSlot, Bytes position) {}
+
+    public record ShardMarks(int shard, List<Mark> marks) {
+        /** Returns the position at which the shard's next {@link Span} must begin. */
+        public Bytes own() {
+            return marks.stream()
+                    .filter(mark -> mark.origin == shard)
+                    .map(Mark::position)
+                    .findFirst()
+                    .orElse(Bytes.EMPTY);
+        }
+
+        /** Returns whether the change with a position, in one of the shard's slots, is saved. */
+        public boolean cover(long slot, Bytes position) {
+            for (Mark mark : marks) {
+                if (mark.fromSlot <= slot && slot < mark.toSlot && compare(position, mark.position) <= 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    /** A writer's own state, saved after all of its changes up to a position. That is empty if it had given none. */
+    public record Checkpoint(Bytes position, Bytes state) {}
+
+    /**
+     * Claims a name. The client names the epoch, so that a late copy of this fences nobody.
+     *
+     * @param epoch 0 to ask for one
+     * @param nonce a random number, which tells a repeat from a rival that bids the same epoch
+     */
+    @Tag(1540)
+    public record OpenWriter(String name, long epoch, long nonce) implements Request<WriterFound> {}
+
+    /**
+     * What the shards have of a name.
+     *
+     * @param epoch if it is not the one that was asked for, that was refused, and this is the one to bid next
+     * @param lostHistory whether a restore or a forced recovery has come since the epoch that saved the checkpoint began, or if there
+     *     is none since the name began
+     */
+    @Tag(1541)
+    public record WriterFound(long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint, List<ShardMarks> shards)
+            implements Message {}
+
+    /** Asks for the checkpoint and some shards' marks, for a sender that keeps nothing but the epoch. */
+    @Tag(1542)
+    public record ResumeWriter(String name, long epoch, List<Integer> shards) implements Request<WriterFound> {}
+
+    /**
+     * Does nothing if the epoch has saved one with a higher position, or with the same and a number that is not lower.
+     *
+     * @param number counts an epoch's checkpoints from 1, so that a shard notices a lost one; or 0 if the sender cannot count
+     */
+    @Tag(1543)
+    public record SaveCheckpoint(String name, long epoch, long number, Checkpoint checkpoint) implements Request<Done> {}
+
+    @Tag(1544)
+    public record ListWriters() implements Request<WriterList> {}
+
+    @Tag(1545)
+    public record WriterList(List<WriterInfo> writers) implements Message {}
+
+    /** A name, with the position and the size of its checkpoint. */
+    public record WriterInfo(String name, long epoch, Bytes position, int stateBytes) {}
+
+    /** Forgets a name that the sender has opened with this epoch. */
+    @Tag(1546)
+    public record DropWriter(String name, long epoch) implements Request<Done> {}
+
+    /** Bids for a name until an epoch is granted. */
+    public static CompletableFuture<WriterFound> open(
+            String name, long nonce, Function<OpenWriter, CompletableFuture<WriterFound>> ask) {
+        return bid(new OpenWriter(name, 0, nonce), BIDS, ask);
+    }
+
+    private static CompletableFuture<WriterFound> bid(
+            OpenWriter bid, int left, Function<OpenWriter, CompletableFuture<WriterFound>> ask) {
+        if (left == 0) {
+            return CompletableFuture.failedFuture(
+                    new BraidException(ErrorCode.BUSY, "Others keep opening the writer '" + bid.name + "'."));
+        }
+        return ask.apply(bid)
+                .thenCompose(found -> found.epoch == bid.epoch
+                        ? CompletableFuture.completedFuture(found)
+                        : bid(new OpenWriter(bid.name, found.epoch, bid.nonce), left - 1, ask));
+    }
+
+    /** Orders positions as unsigned bytes. */
+    public static int compare(Bytes one, Bytes other) {
+        return Arrays.compareUnsigned(
+                one.array(),
+                one.offset(),
+                one.offset() + one.length(),
+                other.array(),
+                other.offset(),
+                other.offset() + other.length());
+    }
+
+    /** Throws unless a position may follow another. */
+    public static void requireNext(Bytes last, Bytes position) {
+        require(
+                position.length() >= 1 && position.length() <= Limits.POSITION_BYTES,
+                "A position has 1 to %d bytes.",
+                Limits.POSITION_BYTES);
+        require(compare(position, last) > 0, "Each position must be above the one before.");
+    }
+
+    public static void requireStateSize(Bytes state) {
+        if (state.length() > Limits.WRITER_STATE_BYTES) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE, "A writer's state may have " + Limits.WRITER_STATE_BYTES + " bytes.");
+        }
+    }
+
+    public static BraidException fenced(String name) {
+        return new BraidException(
+                ErrorCode.FENCED, "The writer '" + name + "' was opened again, so this epoch can save nothing more.");
+    }
+}
