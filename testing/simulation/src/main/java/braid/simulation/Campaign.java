@@ -67,6 +67,9 @@ public final class Campaign {
             } else {
                 BadChanges.run(seed, story);
             }
+            if (seed % 2 == 0) {
+                RivalWriters.run(seed, story);
+            }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {
             failed(new Failure(seed, cause));

@@ -1,0 +1,211 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.catalog.Catalog;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.NamedWriter;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Header;
+import braid.model.Stamps;
+import braid.model.Table;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.testing.SimHost;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing list of changes, and the checks of its copy. If each is saved once, in order and with no gap, then a partition's
+ * n-th change is the list's n-th for that partition. So every delivery is checked by its sequence number, whatever was trimmed or lost.
+ */
+final class CopiedSource {
+    static final String FEED = "copy";
+
+    private static final int KEYS = 30;
+    private static final long MICROS_FOR_EACH = 5_000;
+
+    private record Row(String table, String key, boolean isDelete, long sequence) {}
+
+    private final SimCluster cluster;
+    private final List<Table> tables;
+    private final SimHost host;
+    private final BraidClient client;
+    private final LongSupplier lowestClockMillis;
+    private final long startMicros;
+    private final List<Row> rows = new ArrayList<>();
+    private final Map<String, Long> lengths = new HashMap<>();
+    private final Set<Integer> read = new HashSet<>();
+    private final Set<Long> epochs = new HashSet<>();
+
+    /** What was saved although its epoch had a successor by the time of the call. */
+    private final List<String> savedWhenFenced = new ArrayList<>();
+
+    private @Nullable Reader reader;
+    private long highestEpoch;
+    private int highestCheckpoint;
+    private boolean ending;
+
+    CopiedSource(SimCluster cluster, List<Table> tables) {
+        this.cluster = cluster;
+        this.tables = tables;
+        this.host = cluster.newHost("copy-reader");
+        this.client = cluster.client(host);
+        this.lowestClockMillis = cluster.times.watchClocks();
+        this.startMicros = cluster.world.nowMicros();
+        openReader();
+    }
+
+    int size() {
+        while (!ending && rows.size() < (cluster.world.nowMicros() - startMicros) / MICROS_FOR_EACH) {
+            add(cluster.pick(tables), cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
+        }
+        return rows.size();
+    }
+
+    boolean isEnding() {
+        return ending;
+    }
+
+    /** Positions have gaps and differ in length. */
+    static Bytes positionOf(int index) {
+        return Bytes.utf8("%06d".formatted(index / 2 * 7) + (index % 2 == 0 ? "" : "é"));
+    }
+
+    void send(int index, NamedWriter writer) {
+        Row row = rows.get(index);
+        String note = index + (writer.epoch() < highestEpoch ? " fenced" : "");
+        writer.write(
+                row.table,
+                Bytes.utf8(row.key),
+                row.isDelete ? null : Bytes.utf8("value"),
+                List.of(new Header("note", Bytes.utf8(note))),
+                positionOf(index));
+    }
+
+    /** Returns the check of a writer whose opening begins now. */
+    Consumer<NamedWriter> onOpening() {
+        long earlierEpoch = highestEpoch;
+        int earlierCheckpoint = highestCheckpoint;
+        return writer -> {
+            boolean hasLoss = cluster.history.loss() != null;
+            // Only the clocks can tell a cluster about the epochs that it has lost.
+            boolean isUntold = hasLoss && lowestClockMillis.getAsLong() <= Stamps.toMillis(earlierEpoch);
+            check(isUntold || (writer.epoch() > earlierEpoch && epochs.add(writer.epoch())), "An epoch went back", writer.epoch(), earlierEpoch);
+            highestEpoch = writer.epoch() > earlierEpoch ? Math.max(highestEpoch, writer.epoch()) : writer.epoch();
+            check(hasLoss || !writer.hasLostHistory(), "A writer was told of a loss that there was not");
+            Checkpoint found = writer.lastCheckpoint().orElse(null);
+            int count = found == null ? 0 : SimCopier.countIn(found);
+            check(hasLoss || count >= earlierCheckpoint, "A checkpoint went back", count, earlierCheckpoint);
+            check(found == null || found.position().equals(positionOf(count - 1)), "A checkpoint has another position", count);
+        };
+    }
+
+    /** Returns what to run if a checkpoint that is asked for now is saved. */
+    Runnable onCheckpointing(NamedWriter writer, int count) {
+        boolean isFenced = writer.epoch() < highestEpoch;
+        return () -> {
+            highestCheckpoint = Math.max(highestCheckpoint, count);
+            if (isFenced) {
+                savedWhenFenced.add("checkpoint " + count);
+            }
+        };
+    }
+
+    /** Ends the source with a change of every key, whose sequence numbers vouch for all before. Those must be read. */
+    void finish(BooleanSupplier isCopied, Supplier<String> state) {
+        int first = size();
+        ending = true;
+        cluster.await("the source to be copied", isCopied, state);
+        if (reader != null) {
+            reader.close();
+        }
+        Reader last = cluster.world.await(client.openReader(options()));
+        reader = last;
+        last.onReady(() -> readOn(last));
+        for (int key = 0; key < KEYS; key++) {
+            for (Table table : tables) {
+                add(table, key);
+            }
+        }
+        cluster.await("the last changes to be copied", isCopied, state);
+        cluster.await(
+                "the last changes to be read",
+                () -> read.stream().filter(index -> index >= first).count() == rows.size() - first,
+                state);
+        Catalog catalog = cluster.leaderOf(Catalog.SHARD).orElseThrow().node().context().catalog();
+        boolean wasRolledBackUnnoticed = cluster.history.loss() != null && catalog.recoveries().isEmpty();
+        check(wasRolledBackUnnoticed || savedWhenFenced.isEmpty(), "A fenced writer has saved something", savedWhenFenced);
+    }
+
+    private void add(Table table, int key) {
+        long sequence = lengths.merge(table.name() + "/" + table.partitionOf(Bytes.utf8("k" + key)), 1L, Long::sum);
+        rows.add(new Row(table.name(), "k" + key, cluster.random().nextInt(10) == 0, sequence));
+    }
+
+    private static ReadOptions options() {
+        return ReadOptions.feed(FEED).from(Start.earliest());
+    }
+
+    private void openReader() {
+        Futures.whenDone(
+                host.loop(),
+                client.openReader(options()),
+                opened -> {
+                    reader = opened;
+                    opened.onReady(() -> readOn(opened));
+                },
+                this::onReaderEnded);
+    }
+
+    private void readOn(Reader own) {
+        try {
+            for (Batch batch; reader == own && (batch = own.poll()) != null; ) {
+                batch.forEach(this::take);
+            }
+        } catch (BraidException refusal) {
+            reader = null;
+            own.close();
+            onReaderEnded(refusal);
+        } catch (AssertionError broken) {
+            host.loop().fail(broken);
+        }
+    }
+
+    private void onReaderEnded(BraidException why) {
+        check(
+                why.isRetryable() || why.code() == ErrorCode.CURSOR_EXPIRED || why.code() == ErrorCode.CURSOR_UNSAFE || why.code() == ErrorCode.CLOSED,
+                "The copy's reader failed",
+                why);
+        if (why.code() != ErrorCode.CLOSED) {
+            host.loop().schedule(100_000, this::openReader);
+        }
+    }
+
+    private void take(Change change) {
+        String note = change.headers().get(0).valueText();
+        int index = Integer.parseInt(note.replace(" fenced", ""));
+        Row seen = new Row(change.table(), change.keyText(), change.value() == null, change.sequence());
+        check(seen.equals(rows.get(index)), "A position was saved twice, out of order, or behind a gap", index, seen, rows.get(index));
+        if (note.endsWith("fenced")) {
+            savedWhenFenced.add("change " + index);
+        }
+        read.add(index);
+    }
+}

@@ -1,0 +1,145 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.client.BraidClient;
+import braid.client.NamedWriter;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.testing.SimHost;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A program that copies a source with a named writer, as the manual says: from the checkpoint, or after a loss from the start. */
+final class SimCopier {
+    private static final String NAME = "copier";
+
+    final SimHost host;
+    private final SimCluster cluster;
+    private final RandomGenerator random;
+    private final CopiedSource source;
+    private final Consumer<String> log;
+    private final BraidClient client;
+    private final int roundsForACheckpoint;
+    private @Nullable NamedWriter writer;
+    private boolean retired;
+    private int next;
+    private int checkpointed = -1;
+    private int saved = -1;
+    private long lastSavedAskedAt = Long.MIN_VALUE;
+
+    SimCopier(SimCluster cluster, CopiedSource source, Consumer<String> log) {
+        this.cluster = cluster;
+        this.random = cluster.random();
+        this.source = source;
+        this.log = log;
+        this.host = cluster.newHost("copier");
+        this.client = cluster.client(host);
+        this.roundsForACheckpoint = cluster.pick(List.of(1, 5, 30));
+        open();
+    }
+
+    /** Has it go on until it is fenced, and then stay away. */
+    void retire() {
+        retired = true;
+    }
+
+    void crash() {
+        log.accept("crashing " + host);
+        host.crash();
+    }
+
+    boolean hasSaved(int changes) {
+        return saved == changes;
+    }
+
+    boolean hasCheckpointedSince(long micros) {
+        return writer != null && lastSavedAskedAt > micros;
+    }
+
+    @Override
+    public String toString() {
+        return "%s has sent %d and saved %d of %d".formatted(host, next, saved, source.size());
+    }
+
+    private void open() {
+        if (retired) {
+            return;
+        }
+        Consumer<NamedWriter> judge = source.onOpening();
+        Futures.whenDone(
+                host.loop(),
+                client.openNamedWriter(NAME),
+                opened -> {
+                    judge.accept(opened);
+                    writer = opened;
+                    lastSavedAskedAt = Long.MIN_VALUE;
+                    checkpointed = -1;
+                    next = opened.hasLostHistory()
+                            ? 0
+                            : opened.lastCheckpoint().map(SimCopier::countIn).orElse(0);
+                    log.accept("%s has epoch %d, and starts at %d".formatted(host, opened.epoch(), next));
+                    copy(opened);
+                },
+                refusal -> {
+                    check(refusal.isRetryable(), "A name could not be opened", refusal);
+                    open();
+                });
+    }
+
+    static int countIn(Checkpoint checkpoint) {
+        return Integer.parseInt(checkpoint.state().text());
+    }
+
+    private void copy(NamedWriter own) {
+        if (writer != own) {
+            return;
+        }
+        try {
+            for (int end = Math.min(source.size(), next + random.nextInt(1, 100)); next < end; next++) {
+                source.send(next, own);
+            }
+        } catch (BraidException refusal) {
+            onEnded(own, refusal);
+            return;
+        }
+        if (next > 0 && next != checkpointed && random.nextInt(roundsForACheckpoint) == 0) {
+            checkpoint(own, next);
+        }
+        host.loop().schedule(random.nextLong(1, 30_000), () -> copy(own));
+    }
+
+    private void checkpoint(NamedWriter own, int count) {
+        checkpointed = count;
+        long askedAt = cluster.world.nowMicros();
+        Runnable judge = source.onCheckpointing(own, count);
+        Futures.whenDone(
+                host.loop(),
+                own.checkpoint(Bytes.utf8("" + count)),
+                done -> {
+                    judge.run();
+                    saved = count;
+                    lastSavedAskedAt = askedAt;
+                },
+                refusal -> onEnded(own, refusal));
+    }
+
+    private void onEnded(NamedWriter own, BraidException why) {
+        if (writer != own) {
+            return;
+        }
+        writer = null;
+        log.accept(host + " is told " + why.code() + ": " + why.getMessage());
+        boolean isForALoss = why.code() == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null;
+        check(isForALoss || why.code() == ErrorCode.FENCED, "A named writer was refused", why);
+        // An open that its caller has given up may still fence the last program, so that one always comes back.
+        if (isForALoss || source.isEnding() || random.nextInt(3) == 0) {
+            host.loop().schedule(random.nextLong(500_000), this::open);
+        }
+    }
+}
