@@ -42,9 +42,9 @@ final class Spans {
 
     /** Returns the span of a batch of consecutive writes, or null if their writer has no name. */
     static @Nullable Span of(List<PendingWrites> batch) {
-        Span first = batch.getFirst().span;
+        Span first = batch.get(0).span;
         return first == null
                 ? null
-                : new Span(first.name(), first.epoch(), first.after(), requireNonNull(batch.getLast().position));
+                : new Span(first.name(), first.epoch(), first.after(), requireNonNull(batch.get(batch.size() - 1).position));
     }
 }

@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import static braid.model.Invariants.check;
-
 import braid.config.NodeConfig.Policy;
 import braid.model.Table;
 import braid.simulation.SimCluster.Plan;
@@ -110,7 +108,7 @@ final class RivalWriters {
 
     /** Its successor comes at once, while the batches that it has sent are still on their way. */
     private void disturb(CopiedSource source) {
-        SimCopier copier = copiers.getLast();
+        SimCopier copier = copiers.get(copiers.size() - 1);
         if (random.nextBoolean()) {
             copier.crash();
         } else {
