@@ -3,6 +3,7 @@ package braid.shard;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Piece;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
 import braid.wire.ByteWriter;
@@ -58,6 +59,9 @@ final class PendingEntry {
     /** For the trace. */
     long gatheredAt;
 
+    /** Null unless some of the writes are named writers'. */
+    NamedBatches.@Nullable Draft named;
+
     private Bytes payload = Bytes.EMPTY;
 
     PendingEntry(
@@ -87,6 +91,7 @@ final class PendingEntry {
         Iterator<Write> inTurn = fresh.iterator();
         Block block = BlockEncoder.encode(
                 fresh.stream().map(write -> write.batch).toList(), batch -> admit(inTurn.next()), cuts, compressFrom);
+        block = named == null ? block : named.mark(block);
         if (block.batches() > 0) {
             int size = block.receipts().length() + 64;
             for (Piece piece : block.pieces()) {
@@ -107,6 +112,10 @@ final class PendingEntry {
         write.fresh = interrupted == null || !interrupted.contains(write.batch.session());
         try {
             admission.admit(write.batch);
+            Span span = write.batch.span();
+            if (named != null && span != null && write.fresh) {
+                named.admit(span);
+            }
         } catch (BraidException refusal) {
             write.fresh = false;
             write.refusal = refusal;

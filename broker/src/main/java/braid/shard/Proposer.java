@@ -47,6 +47,7 @@ final class Proposer {
     private final Shard shard;
     private final Replica replica;
     private final LeaderRounds leading;
+    private final NamedBatches named;
     private final Tracer tracer;
     private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
@@ -98,6 +99,7 @@ final class Proposer {
         this.shard = shard;
         this.replica = shard.replica();
         this.leading = leading;
+        this.named = new NamedBatches(shard, leading.context.catalog());
         this.tracer = leading.context.counters().tracer();
     }
 
@@ -178,6 +180,7 @@ final class Proposer {
                 leading.compressFrom(),
                 shard.room().kib(),
                 shard.writerRoom().mostSessionsOf(shard));
+        draft.named = named.draft(writes);
         draft.gatheredAt = tracer.now();
         return draft;
     }
@@ -201,6 +204,7 @@ final class Proposer {
             leading.flushSoon(this);
             return;
         }
+        named.onProposed(draft.named, stamp);
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());

@@ -313,6 +313,7 @@ public final class Shards {
         serve(NoteDrops.class, DropNotes::note);
         LossJudge.serve(this, context.catalog());
         ShardDates.serve(this);
+        WriterNames.serve(this, context);
         ShiftTeller.start(context);
         ClockSurvey.serve(this, context);
         RecoveredSpans.serve(this, context);

@@ -3,6 +3,7 @@ package braid.client;
 import braid.model.ChangeFormat;
 import braid.model.Header;
 import braid.model.PartitionIds;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -44,6 +45,13 @@ final class PendingWrites {
     int shard = UNPLACED;
     /** The shard whose share of the buffer these writes were counted against. */
     int account;
+
+    /** A named writer's change has these, and joins no other. */
+    @Nullable
+    Bytes position;
+
+    @Nullable
+    Span span;
 
     private @Nullable FlushInterval generation;
 
@@ -91,7 +99,7 @@ final class PendingWrites {
 
     /** Takes over a later call's write to the same shard, unless all together would not fit the smallest batch. */
     boolean tryJoin(PendingWrites later) {
-        if (batchBytes() + later.batchBytes() > SendWindow.MIN_BATCH_BYTES) {
+        if (position != null || batchBytes() + later.batchBytes() > SendWindow.MIN_BATCH_BYTES) {
             return false;
         }
         bytes.writeRaw(later.bytes.view());

@@ -164,7 +164,7 @@ final class ProducerSession {
 
     /** Hands over the batches that should go now. */
     void send(BiConsumer<Link, Batch> out) {
-        if (isIdle() || paused || opening) {
+        if (isIdle() || paused || opening || outcomes.hasStopped()) {
             return;
         }
         Link through = route.link();
@@ -378,7 +378,7 @@ final class ProducerSession {
                 "",
                 deadlines.next(),
                 batch.tableSum(),
-                reached);
+                reached).spanning(Spans.of(batch.writes));
     }
 
     private InFlight nextBatch() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ public final class Writer {
     private final ProducerSessions sessions;
     private final Map<String, List<PendingWrites>> awaitingTable = new LinkedHashMap<>();
     private int shards;
+    private @Nullable Spans spans;
     private long dice;
     private long askedAt;
     private int sendsSinceAsked;
@@ -105,6 +107,18 @@ public final class Writer {
     public CompletableFuture<Saved> write(String table, ChangeFormat change) {
         change.validate();
         return add(PendingWrites.of(shares.get(), table, tables.get(table), change));
+    }
+
+    /** Makes this the writer behind a {@link NamedWriter}, before its first write. */
+    void writeAs(Spans named, Consumer<BraidException> onFailure) {
+        spans = named;
+        outcomes.stopAtFirstFailure(onFailure);
+    }
+
+    void writeAt(Bytes position, String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        PendingWrites write = PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers);
+        write.position = position;
+        var unused = add(write);
     }
 
     private CompletableFuture<Saved> add(PendingWrites write) {
@@ -186,6 +200,10 @@ public final class Writer {
     }
 
     private void route(PendingWrites write) {
+        if (spans != null && !awaitingTable.isEmpty()) { // No position may pass another, whatever their tables.
+            awaitingTable.values().iterator().next().add(write);
+            return;
+        }
         if (write.shard == PendingWrites.UNPLACED) {
             Destination table = tables.get(write.table);
             if (table == null) {
@@ -199,7 +217,11 @@ public final class Writer {
                 return;
             }
         }
-        sessions.add(write);
+        if (spans == null || spans.chain(write)) {
+            sessions.add(write);
+        } else {
+            outcomes.skip(write);
+        }
     }
 
     private void awaitTable(PendingWrites write) {

@@ -94,7 +94,8 @@ final class WriteAuthorizer {
                 });
     }
 
-    private @Nullable BraidException refusalOf(Batch batch) {
+    @Nullable
+    BraidException refusalOf(Batch batch) {
         Span span = batch.span();
         if (span != null && !token.may(Level.WRITE, span.name())) {
             return Rights.forbidden(token, Level.WRITE, span.name());

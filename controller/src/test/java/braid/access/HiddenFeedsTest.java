@@ -44,6 +44,13 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.DropWriter;
+import braid.protocol.NamedWriterProtocol.ResumeWriter;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
+import braid.protocol.NamedWriterProtocol.Span;
+import braid.client.NamedWriter;
+import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.TableDrop;
 import braid.testing.SimHost;
@@ -427,6 +434,37 @@ final class HiddenFeedsTest {
     private boolean isForbidden(CompletableFuture<?> result) {
         return world.await(
                 result.handle((value, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.FORBIDDEN)));
+    }
+
+    @Test
+    void aNamedWriterNeedsTheRightToWriteItsNameAndItsTables() {
+        BraidClient owner = holderOf("a", "team", Level.WRITE, "orders*");
+        BraidClient stranger = holderOf("b", "team", Level.WRITE, "orders");
+        NamedWriter own = world.await(owner.openNamedWriter("orders.outbox"));
+        Checkpoint forged = new Checkpoint(Bytes.utf8("9"), Bytes.EMPTY);
+
+        assertThat(isForbidden(stranger.openNamedWriter("orders.outbox"))).isTrue();
+        assertThat(isForbidden(stranger.call(new ResumeWriter("orders.outbox", own.epoch(), List.of())))).isTrue();
+        assertThat(isForbidden(stranger.call(new SaveCheckpoint("orders.outbox", own.epoch(), 0, forged)))).isTrue();
+        assertThat(isForbidden(stranger.call(new DropWriter("orders.outbox", own.epoch())))).isTrue();
+        assertThat(isForbidden(stranger.namedWriters().list())).isTrue();
+
+        own.put("orders", Bytes.utf8("a"), Bytes.utf8("b"), Bytes.utf8("1"));
+        world.await(own.checkpoint(Bytes.EMPTY));
+        own.put("wages", Bytes.utf8("a"), Bytes.utf8("b"), Bytes.utf8("2"));
+        assertThat(isForbidden(own.flush())).isTrue();
+    }
+
+    @Test
+    void aBatchCannotMoveTheMarkOfANameThatItsTokenMayNotWrite() {
+        Token token = new Token("b", "team", "", List.of(new Right(Level.WRITE, "orders")), false);
+        WriteAuthorizer authorizer = new WriteAuthorizer(null, token);
+        Batch plain = new Batch(0, 1, 0, 1, 0, Bytes.EMPTY, false);
+
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("orders", 1, Bytes.EMPTY, Bytes.utf8("1"))))).isNull();
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("outbox", 1, Bytes.EMPTY, Bytes.utf8("1")))))
+                .extracting(BraidException::code)
+                .isEqualTo(ErrorCode.FORBIDDEN);
     }
 
     @Test

@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.Stamps;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -111,6 +112,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
      * @param follows a point that the shard's log must have. A count of batches would not do, since a recovery can keep
      *     another copy of a batch than the one that was acknowledged.
+     * @param span only for a named writer
      */
     public record Batch(
             int shard,
@@ -124,7 +126,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             String token,
             @Nullable LeaderTime deadline,
             long tableSum,
-            @Nullable LogPoint follows) {
+            @Nullable LogPoint follows, @Nullable Span span) {
         /** The sum of a sender that knows its tables by other means. */
         public static final long ANY_TABLES = 0;
 
@@ -149,6 +151,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
+                Records.writeNullable(out, Span.class, batch.span);
             }
 
             @Override
@@ -165,7 +168,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
-                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null, in.hasRemaining() ? Records.readNullable(in, Span.class) : null);
             }
         };
 
@@ -187,10 +190,31 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null);
         }
 
+        /** Makes a batch of a writer without a name. */
+        public Batch(
+            int shard,
+            long session,
+            long since,
+            long number,
+            long acknowledged,
+            Bytes changes,
+            boolean sparse,
+            int recoveries,
+            String token,
+            @Nullable LeaderTime deadline,
+            long tableSum,
+            @Nullable LogPoint follows) {
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, token, deadline, tableSum, follows, null);
+        }
+
         /** Makes a batch whose sender sees to forced recoveries by other means. */
         public Batch(
                 int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
             this(shard, session, since, number, acknowledged, changes, sparse, ANY_RECOVERIES);
+        }
+
+        public Batch spanning(@Nullable Span named) {
+            return named == null ? this : new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, token, deadline, tableSum, follows, named);
         }
 
         public Batch ofToken(String name) {
@@ -206,7 +230,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     name,
                     deadline,
                     tableSum,
-                    follows);
+                    follows, span);
         }
 
         public Batch until(LeaderTime last) {
@@ -222,7 +246,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     token,
                     last,
                     tableSum,
-                    follows);
+                    follows, span);
         }
 
         public Batch forTables(long sum) {
@@ -238,7 +262,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     token,
                     deadline,
                     sum,
-                    follows);
+                    follows, span);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */

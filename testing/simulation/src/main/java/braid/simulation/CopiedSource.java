@@ -79,6 +79,10 @@ final class CopiedSource {
         return rows.size();
     }
 
+    void stopGrowing() {
+        ending = true;
+    }
+
     boolean isEnding() {
         return ending;
     }
@@ -131,7 +135,6 @@ final class CopiedSource {
     /** Ends the source with a change of every key, whose sequence numbers vouch for all before. Those must be read. */
     void finish(BooleanSupplier isCopied, Supplier<String> state) {
         int first = size();
-        ending = true;
         cluster.await("the source to be copied", isCopied, state);
         if (reader != null) {
             reader.close();

@@ -66,6 +66,7 @@ final class RivalWriters {
 
         log.accept("healing");
         settled = true;
+        source.stopGrowing();
         faults.heal();
         hosts.forEach(SimHost::resume);
         cluster.await("every replica to catch up", cluster::isHealthy, cluster::toString);
