@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the changes that are saved already are dropped. So a position must always stand for the same change.
  *
  * <p>The first failure ends the writer, and every later call fails alike. {@code FENCED} means that the name was opened again.
- * After {@code WRITER_FORGOTTEN}, open it again, and look at {@link #hasLostHistory()}.
+ * After {@code WRITER_FORGOTTEN} or a retryable code, open it again, and look at {@link #hasLostHistory()}.
  */
 public final class NamedWriter implements AutoCloseable {
     private static final long FOR_EVER = Long.MAX_VALUE / 2;
@@ -35,8 +35,12 @@ public final class NamedWriter implements AutoCloseable {
     private final Consumer<NamedWriter> onEnded;
     private volatile @Nullable BraidException ended;
 
-    // Guarded by this, which a write holds while it waits for room.
-    private Bytes position = Bytes.EMPTY;
+    /** A write holds this while it waits for room, so a checkpoint does not take it. */
+    private final Object writing = new Object();
+
+    private volatile Bytes position = Bytes.EMPTY;
+
+    // Guarded by this.
     private long checkpoints;
     private CompletableFuture<Void> lastCheckpoint = CompletableFuture.completedFuture(null);
 
@@ -82,19 +86,21 @@ public final class NamedWriter implements AutoCloseable {
      *
      * @param at 1 to 64 bytes, above the last position when compared as unsigned bytes
      */
-    public synchronized void write(String table, Bytes key, @Nullable Bytes value, List<Header> headers, Bytes at) {
+    public void write(String table, Bytes key, @Nullable Bytes value, List<Header> headers, Bytes at) {
         BraidException failure = ended;
         if (failure != null) {
             throw new BraidException(failure.code(), failure.getMessage());
         }
-        NamedWriterProtocol.requireNext(position, at);
         Bytes copy = Bytes.of(at.copy());
+        synchronized (writing) {
+        NamedWriterProtocol.requireNext(position, copy);
         try {
             writer.writeAt(copy, table, key, value, headers);
         } catch (BraidException refusal) {
             throw Objects.requireNonNullElse(ended, refusal);
         }
         position = copy;
+        }
     }
 
     /** Completes once all earlier changes are saved. */
@@ -108,10 +114,11 @@ public final class NamedWriter implements AutoCloseable {
      */
     public synchronized CompletableFuture<Void> checkpoint(Bytes state) {
         NamedWriterProtocol.requireStateSize(state);
-        Bytes at = position.length() > 0 ? position : lastCheckpoint().map(Checkpoint::position).orElse(position);
+        Bytes last = position;
+        Bytes at = last.length() > 0 ? last : lastCheckpoint().map(Checkpoint::position).orElse(last);
         SaveCheckpoint save = new SaveCheckpoint(name, epoch(), ++checkpoints, new Checkpoint(at, Bytes.of(state.copy())));
         lastCheckpoint = orWhyEnded(CompletableFuture.allOf(flush(), lastCheckpoint)
-                .thenCompose(saved -> gate.submit(() -> Futures.retrying(nodes.loop, FOR_EVER, () -> nodes.call(save))))
+                .thenCompose(saved -> gate.submit(() -> Futures.retrying(nodes.loop, FOR_EVER, () -> ended == null, () -> nodes.call(save))))
                 .thenAccept(done -> {}));
         return lastCheckpoint.copy();
     }

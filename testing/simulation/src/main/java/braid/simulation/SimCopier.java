@@ -136,9 +136,10 @@ final class SimCopier {
         writer = null;
         log.accept(host + " is told " + why.code() + ": " + why.getMessage());
         boolean isForALoss = why.code() == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null;
-        check(isForALoss || why.code() == ErrorCode.FENCED, "A named writer was refused", why);
+        boolean isPassing = isForALoss || why.isRetryable();
+        check(isPassing || why.code() == ErrorCode.FENCED, "A named writer was refused", why);
         // An open that its caller has given up may still fence the last program, so that one always comes back.
-        if (isForALoss || source.isEnding() || random.nextInt(3) == 0) {
+        if (isPassing || source.isEnding() || random.nextInt(3) == 0) {
             host.loop().schedule(random.nextLong(500_000), this::open);
         }
     }
