@@ -11,12 +11,10 @@ import braid.shard.Command.Block;
 import braid.shard.PendingEntry.Write;
 import braid.shard.Registers.Put;
 import braid.wire.Bytes;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's check of named writers' batches: each must have the claimed epoch, and begin at the mark that the shard will have
@@ -26,82 +24,73 @@ final class NamedBatches {
     /** A mark that is in the log, and may not be applied yet. */
     private record Proposed(long term, long stamp, Bytes position) {}
 
-    private record Epoch(String name, long number) {}
-
-    /** Either why an epoch may not write, or where its next batch must begin and what moves its mark. */
-    private record Standing(
-            WriterMarks marks, @Nullable BraidException refusal, Bytes position, @Nullable Function<Bytes, Put> mover) {}
-
-    /** The named writers of one {@link PendingEntry}, to whose thread it belongs. */
-    static final class Draft {
-        private final Map<Epoch, Standing> standings = new HashMap<>();
-        private final Map<Epoch, Bytes> reached = new LinkedHashMap<>();
-
-        /** Counts a batch as saved, or throws. */
-        void admit(Span span) {
-            Epoch epoch = new Epoch(span.name(), span.epoch());
-            Standing standing = requireNonNull(standings.get(epoch));
-            BraidException refusal = standing.refusal;
-            if (refusal != null) { // A batch that is refused with FENCED would be sent again.
-                throw refusal.code() == ErrorCode.FENCED
-                        ? new BraidException(ErrorCode.CONFLICT, refusal.getMessage())
-                        : refusal;
-            }
-            NamedWriterProtocol.requireNext(span.after(), span.through());
-            if (!span.after().equals(reached.getOrDefault(epoch, standing.position))) {
-                throw standing.marks.forgotten("is not at the position that this batch follows");
-            }
-            reached.put(epoch, Bytes.of(span.through().copy()));
-        }
-
-        Block mark(Block block) {
-            List<Put> puts = reached.entrySet().stream()
-                    .map(each -> requireNonNull(requireNonNull(standings.get(each.getKey())).mover).apply(each.getValue()))
-                    .toList();
-            return puts.isEmpty() ? block : block.withMarks(new ProducerMarks(puts, List.of()));
-        }
-    }
-
     private final Shard shard;
     private final Catalog catalog;
     private final Map<String, Proposed> proposed = new HashMap<>();
+    private final Map<String, Bytes> drafted = new HashMap<>();
 
     NamedBatches(Shard shard, Catalog catalog) {
         this.shard = shard;
         this.catalog = catalog;
     }
 
-    /** Returns null unless some of the writes are named writers'. */
-    @Nullable
-    Draft draft(List<Write> writes) {
-        Draft draft = null;
+    /** Gives a batch that its session would save its mark, or a refusal. */
+    void draft(Write write, Span span) {
+        WriterMarks marks = new WriterMarks(shard, catalog, span.name());
+        try {
+            Put mark = marks.moveTo(span.epoch(), span.through());
+            NamedWriterProtocol.requireNext(span.after(), span.through());
+            if (!span.after().equals(comingPosition(marks))) {
+                throw marks.forgotten("is not at the position that this batch follows");
+            }
+            drafted.put(span.name(), span.through());
+            write.mark = mark;
+        } catch (BraidException refusal) {
+            write.fresh = false;
+            write.refusal = refusal.code() == ErrorCode.FENCED // With that code a batch would be sent again.
+                    ? new BraidException(ErrorCode.CONFLICT, refusal.getMessage())
+                    : refusal;
+        }
+    }
+
+    /** Adds the marks of a block's batches, on any thread. */
+    static Block mark(Block block, List<Write> writes) {
+        Map<String, Put> last = null;
         for (Write write : writes) {
-            Span span = write.batch.span();
-            if (span != null && write.fresh) {
-                if (draft == null) {
-                    draft = new Draft();
-                    long term = shard.replica().term();
-                    proposed.values().removeIf(mark -> mark.term != term || mark.stamp < shard.closedStamp());
-                }
-                draft.standings.computeIfAbsent(new Epoch(span.name(), span.epoch()), this::standingOf);
+            if (write.mark != null && write.fresh) {
+                last = last == null ? new LinkedHashMap<>() : last;
+                last.put(write.mark.key(), write.mark);
             }
         }
-        return draft;
+        return last == null ? block : block.withMarks(new ProducerMarks(List.copyOf(last.values()), List.of()));
     }
 
-    void onProposed(@Nullable Draft draft, long stamp) {
-        if (draft != null) {
-            long term = shard.replica().term();
-            draft.reached.forEach((epoch, position) -> proposed.put(epoch.name, new Proposed(term, stamp, position)));
+    /** Returns whether an epoch has ended while its batch was being encoded. */
+    boolean areOutdated(List<Write> writes) {
+        for (Write write : writes) {
+            if (write.mark != null) {
+                Span span = requireNonNull(write.batch.span());
+                if (new WriterMarks(shard, catalog, span.name()).refusalOf(span.epoch()) != null) {
+                    return true;
+                }
+            }
         }
+        return false;
     }
 
-    private Standing standingOf(Epoch epoch) {
-        WriterMarks marks = new WriterMarks(shard, catalog, epoch.name);
-        Proposed last = proposed.get(epoch.name);
-        BraidException refusal = marks.refusalOf(epoch.number);
-        return refusal != null
-                ? new Standing(marks, refusal, Bytes.EMPTY, null)
-                : new Standing(marks, null, last != null ? last.position : marks.marks().own(), marks.mover());
+    void onProposed(Span span, long stamp) {
+        drafted.remove(span.name(), span.through());
+        proposed.put(span.name(), new Proposed(shard.replica().term(), stamp, Bytes.of(span.through().copy())));
+    }
+
+    void forgetDrafts() {
+        drafted.clear();
+    }
+
+    private Bytes comingPosition(WriterMarks marks) {
+        long term = shard.replica().term();
+        proposed.values().removeIf(mark -> mark.term != term || mark.stamp < shard.closedStamp());
+        Proposed last = proposed.get(marks.name());
+        return drafted.getOrDefault(marks.name(), last != null ? last.position : marks.marks().own());
     }
 }

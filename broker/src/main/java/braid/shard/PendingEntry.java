@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.host.ComputePool;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Piece;
@@ -9,6 +10,7 @@ import braid.shard.Command.Block;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's next entry while its block is made. All that a leader does for each change is done here, and nothing here is
- * shared with the loop meanwhile. A shard has one draft at most, so that it knows all that comes before it.
+ * shared with the loop meanwhile.
  */
 final class PendingEntry {
     /** A batch on its way into an entry. */
@@ -33,6 +35,9 @@ final class PendingEntry {
         @Nullable
         BraidException refusal;
 
+        /** What it does to its writer's mark, if that has a name and the batch was drafted as fresh. */
+        Registers.@Nullable Put mark;
+
         /** Null until it has passed the gate. */
         WriteGate.@Nullable Pass pass;
 
@@ -41,6 +46,13 @@ final class PendingEntry {
             this.batch = batch;
             this.arrivedAt = arrivedAt;
         }
+
+        /** Returns it as it was when gathered. Another thread may still be at work on this one. */
+        Write again() {
+            Write copy = new Write(sender, batch, arrivedAt);
+            copy.pass = pass;
+            return copy;
+        }
     }
 
     final List<Write> writes;
@@ -48,8 +60,8 @@ final class PendingEntry {
     final long term;
     final long stamp;
     private final BatchValidator admission;
-    private final long[] cuts;
-    private final int compressFrom;
+    private final BlockFormat format;
+    private final ComputePool cores;
     private final int roomKib;
     private final int mostSessions;
 
@@ -59,9 +71,6 @@ final class PendingEntry {
     /** For the trace. */
     long gatheredAt;
 
-    /** Null unless some of the writes are named writers'. */
-    NamedBatches.@Nullable Draft named;
-
     private Bytes payload = Bytes.EMPTY;
 
     PendingEntry(
@@ -70,8 +79,8 @@ final class PendingEntry {
             long term,
             long stamp,
             BatchValidator admission,
-            long[] cuts,
-            int compressFrom,
+            BlockFormat format,
+            ComputePool cores,
             int roomKib,
             int mostSessions) {
         this.writes = writes;
@@ -79,19 +88,24 @@ final class PendingEntry {
         this.term = term;
         this.stamp = stamp;
         this.admission = admission;
-        this.cuts = cuts;
-        this.compressFrom = compressFrom;
+        this.format = format;
+        this.cores = cores;
         this.roomKib = roomKib;
         this.mostSessions = mostSessions;
     }
 
-    /** Checks, sorts and compresses the fresh batches, on any thread. */
+    /** Checks, sorts and compresses the fresh batches, on any thread. A large entry gets the help of more. */
     PendingEntry encode() {
         List<Write> fresh = writes.stream().filter(write -> write.fresh).toList();
+        int helpers = format.helpersFor(bytes);
+        cores.runAll(checksOf(fresh, helpers + 1), helpers);
         Iterator<Write> inTurn = fresh.iterator();
         Block block = BlockEncoder.encode(
-                fresh.stream().map(write -> write.batch).toList(), batch -> admit(inTurn.next()), cuts, compressFrom);
-        block = named == null ? block : named.mark(block);
+                fresh.stream().map(write -> write.batch).toList(),
+                batch -> admit(inTurn.next()),
+                format,
+                jobs -> cores.runAll(jobs, helpers));
+        block = NamedBatches.mark(block, fresh);
         if (block.batches() > 0) {
             int size = block.receipts().length() + 64;
             for (Piece piece : block.pieces()) {
@@ -104,23 +118,51 @@ final class PendingEntry {
         return this;
     }
 
+    boolean isQuickToEncode() {
+        return format.isQuickToEncode(bytes);
+    }
+
+    /** Returns whether encoding has left out a batch that was drafted as fresh. */
+    boolean hasRefusedBatch() {
+        return interrupted != null;
+    }
+
     Bytes payload() {
         return payload;
     }
 
-    private boolean admit(Write write) {
-        write.fresh = interrupted == null || !interrupted.contains(write.batch.session());
-        try {
-            admission.admit(write.batch);
-            Span span = write.batch.span();
-            if (named != null && span != null && write.fresh) {
-                named.admit(span);
+    private List<Runnable> checksOf(List<Write> fresh, int parts) {
+        List<Runnable> jobs = new ArrayList<>(parts);
+        for (int part = 0; part < parts; part++) {
+            List<Write> some = fresh.subList(part * fresh.size() / parts, (part + 1) * fresh.size() / parts);
+            jobs.add(() -> check(some));
+        }
+        return jobs;
+    }
+
+    private void check(List<Write> some) {
+        BatchValidator validator = admission.forAnotherThread();
+        for (Write write : some) {
+            try {
+                validator.admit(write.batch);
+            } catch (BraidException refusal) {
+                write.refusal = refusal;
             }
-        } catch (BraidException refusal) {
-            write.fresh = false;
-            write.refusal = refusal;
+        }
+    }
+
+    /** A named writer's batches follow each other even in different sessions. A collision costs only a retry. */
+    private static long chainOf(Batch batch) {
+        Span span = batch.span();
+        return span == null ? batch.session() : span.name().hashCode();
+    }
+
+    private boolean admit(Write write) {
+        write.fresh = write.refusal == null && (interrupted == null || !(interrupted.contains(write.batch.session()) || interrupted.contains(chainOf(write.batch))));
+        if (write.refusal != null) {
             interrupted = interrupted == null ? new LongHashSet() : interrupted;
             interrupted.add(write.batch.session());
+            interrupted.add(chainOf(write.batch));
         }
         return write.fresh;
     }

@@ -14,6 +14,7 @@ import braid.model.Stamps;
 import braid.model.TraceMark.Point;
 import braid.peer.Tracer;
 import braid.protocol.LeaderTime;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
@@ -55,6 +56,10 @@ final class Proposer {
     /** By session, the last number that is proposed and not applied. It outlasts a handover that is called off. */
     private final Long2LongHashMap pending = new Long2LongHashMap(NO_NUMBER);
 
+    /** The entries that are being encoded, oldest first. Each counts on those before it being proposed as they were drafted. */
+    private final ArrayDeque<PendingEntry> drafts = new ArrayDeque<>();
+
+    /** By session, the last number in those. */
     private final Long2LongHashMap drafted = new Long2LongHashMap(NO_NUMBER);
 
     /** The dates that are proposed and not applied. */
@@ -145,7 +150,7 @@ final class Proposer {
         if (!replica.isLeader()) {
             abandonGathered();
         }
-        if (!entryWanted && gathered.isEmpty()) {
+        if (gathered.isEmpty() && (!entryWanted || !drafts.isEmpty())) {
             return null;
         }
         forgetEarlierTerms();
@@ -162,6 +167,10 @@ final class Proposer {
                 write.refusal = shard.writerRoom().refusalOf(shard, write.batch);
             }
             write.fresh = write.refusal == null && isNext(write.batch);
+            Span span = write.batch.span();
+            if (write.fresh && span != null) {
+                named.draft(write, span);
+            }
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
             }
@@ -176,20 +185,27 @@ final class Proposer {
                 pendingTerm,
                 leading.tickStamp(),
                 leading.admission(shard),
-                shard.logs().watchedBounds(),
-                leading.compressFrom(),
+                leading.formats.next(shard.logs().watchedBounds(), bytes, writes.size()),
+                leading.context.host().calculator(),
                 shard.room().kib(),
                 shard.writerRoom().mostSessionsOf(shard));
-        draft.named = named.draft(writes);
         draft.gatheredAt = tracer.now();
+        drafts.add(draft);
         return draft;
     }
 
+    /** Takes the encoded drafts in the order in which they were made. */
     void propose(PendingEntry draft) {
-        if (!drafted.isEmpty()) {
-            drafted.clear();
+        if (!draft.equals(drafts.peek())) {
+            return; // Its batches were gathered again.
         }
+        if (named.areOutdated(draft.writes)) {
+            gatherDraftsAgain();
+            return;
+        }
+        drafts.remove();
         if (!replica.isLeader() || replica.term() != draft.term) {
+            gatherDraftsAgain();
             refuse(draft.writes);
             return;
         }
@@ -200,20 +216,43 @@ final class Proposer {
         BraidException misdated = draft.writes.isEmpty() ? null : leading.clock.objectionTo(stamp, shard);
         if (misdated != null) {
             // Another shard's stamp has come since the batches did. It is closed without them.
+            gatherDraftsAgain();
             refuse(draft.writes, misdated);
-            leading.flushSoon(this);
             return;
         }
-        named.onProposed(draft.named, stamp);
+        if (draft.hasRefusedBatch()) {
+            gatherDraftsAgain();
+        }
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());
+                if (drafted.get(write.batch.session()) == write.batch.number()) {
+                    drafted.remove(write.batch.session());
+                }
+                Span span = write.batch.span();
+                if (span != null) {
+                    named.onProposed(span, stamp);
+                }
             }
         }
         trace(draft, stamp);
         proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
+    }
+
+    /** Gives up the drafts that counted on one which is not proposed whole. */
+    private void gatherDraftsAgain() {
+        drafted.clear();
+        named.forgetDrafts();
+        while (!drafts.isEmpty()) {
+            PendingEntry last = drafts.removeLast();
+            for (int i = last.writes.size() - 1; i >= 0; i--) {
+                gathered.addFirst(last.writes.get(i).again());
+            }
+            gatheredBytes += last.bytes;
+        }
+        leading.flushSoon(this);
     }
 
     private void trace(PendingEntry draft, long stamp) {

@@ -21,7 +21,6 @@ import braid.shard.Registers.Register;
 import braid.shard.WriterNameProtocol.Bid;
 import braid.shard.WriterNameProtocol.ClaimName;
 import braid.shard.WriterNameProtocol.NameHeld;
-import java.util.function.Function;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.ArrayList;
@@ -163,15 +162,14 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
                         .toList());
     }
 
-    /** Returns what makes, on any thread, the put that moves the shard's own mark to a position. The name must be claimed. */
-    Function<Bytes, Put> mover() {
-        Claim claim = requireNonNull(claim());
-        int id = shard.id();
-        return position -> new Put(
-                markKey(id), Put.ANY, Records.encode(Mark.class, new Mark(id, claim.fromSlot, claim.toSlot, position)));
+    /** Returns what moves the shard's own mark, or throws if the epoch may not write. */
+    Put moveTo(long epoch, Bytes position) {
+        Claim claim = require(epoch);
+        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, position);
+        return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
     }
 
-    /** A batch that was admitted under the last claim may lie behind the new one in the log, but not behind the next entry. */
+    /** A batch that was admitted under the last claim may lie behind the new one in the log, but is not proposed once that is applied. */
     private CompletableFuture<NameHeld> afterEarlierBatches(long epoch) {
         return shard.closeForRecord().thenApply(stamp -> {
             Claim claim = claim();
