@@ -80,7 +80,10 @@ final class NamedBatches {
 
     void onProposed(Span span, long stamp) {
         drafted.remove(span.name(), span.through());
-        proposed.put(span.name(), new Proposed(shard.replica().term(), stamp, Bytes.of(span.through().copy())));
+        proposed.put(
+                span.name(),
+                new Proposed(
+                        shard.replica().term(), stamp, Bytes.of(span.through().copy())));
     }
 
     void forgetDrafts() {
@@ -91,6 +94,7 @@ final class NamedBatches {
         long term = shard.replica().term();
         proposed.values().removeIf(mark -> mark.term != term || mark.stamp < shard.closedStamp());
         Proposed last = proposed.get(marks.name());
-        return drafted.getOrDefault(marks.name(), last != null ? last.position : marks.marks().own());
+        return drafted.getOrDefault(
+                marks.name(), last != null ? last.position : marks.marks().own());
     }
 }

@@ -158,7 +158,10 @@ final class PendingEntry {
     }
 
     private boolean admit(Write write) {
-        write.fresh = write.refusal == null && (interrupted == null || !(interrupted.contains(write.batch.session()) || interrupted.contains(chainOf(write.batch))));
+        write.fresh = write.refusal == null
+                && (interrupted == null
+                        || !(interrupted.contains(write.batch.session())
+                                || interrupted.contains(chainOf(write.batch))));
         if (write.refusal != null) {
             interrupted = interrupted == null ? new LongHashSet() : interrupted;
             interrupted.add(write.batch.session());

@@ -86,7 +86,12 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
                     "A cluster has at most %d named writers. Drop some that are not needed."
                             .formatted(Limits.NAMED_WRITERS));
         }
-        Claim claim = new Claim(bid, shard.closedStamp(), held == null ? bid.history() : held.firstHistory, request.fromSlot(), request.toSlot());
+        Claim claim = new Claim(
+                bid,
+                shard.closedStamp(),
+                held == null ? bid.history() : held.firstHistory,
+                request.fromSlot(),
+                request.toSlot());
         List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
         ShardMarks marks = marks();
         marks.marks().stream() // Inherited marks that the shard's own has reached say nothing more.
@@ -191,7 +196,8 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
         Checkpoint last = held.checkpoint();
         return last == null
                 ? new WriterInfo(name, held.epoch(), Bytes.EMPTY, 0)
-                : new WriterInfo(name, held.epoch(), last.position(), last.state().length());
+                : new WriterInfo(
+                        name, held.epoch(), last.position(), last.state().length());
     }
 
     private static boolean isAfter(SaveCheckpoint request, Saved last) {

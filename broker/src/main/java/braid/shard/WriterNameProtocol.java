@@ -33,8 +33,8 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
      * @param history of the bid whose epoch saved the checkpoint, or without one of the name's first bid
      */
     @Tag(1556)
-    public record NameHeld(long epoch, int history, @Nullable Checkpoint checkpoint, ShardMarks marks)
-            implements Message {
+    public record NameHeld(
+            long epoch, int history, @Nullable Checkpoint checkpoint, ShardMarks marks) implements Message {
         static NameHeld outbidBy(long epoch) {
             return new NameHeld(epoch, 0, null, new ShardMarks(0, List.of()));
         }

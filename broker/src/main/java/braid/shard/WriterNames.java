@@ -13,7 +13,6 @@ import braid.model.Limits;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
-import java.util.Set;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
@@ -36,6 +35,7 @@ import braid.shard.WriterNameProtocol.StoreCheckpoint;
 import braid.wire.Message;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -59,8 +59,10 @@ final class WriterNames {
         context.dispatcher().serve(DropWriter.class, (link, drop) -> names.drop(drop));
         context.dispatcher().serve(ListWriters.class, (link, list) -> names.list());
 
-        shards.serve(ClaimName.class, (shard, claim) -> names.in(shard, claim.name()).claim(claim));
-        shards.serve(ReadName.class, (shard, read) -> names.in(shard, read.name()).resume(read.epoch()));
+        shards.serve(
+                ClaimName.class, (shard, claim) -> names.in(shard, claim.name()).claim(claim));
+        shards.serve(
+                ReadName.class, (shard, read) -> names.in(shard, read.name()).resume(read.epoch()));
         shards.serve(
                 StoreCheckpoint.class,
                 (shard, store) -> names.in(shard, store.request().name())
@@ -90,13 +92,15 @@ final class WriterNames {
             ShardMap map = catalog.shardMap();
             IntFunction<ToShard<NameHeld>> claim = shard -> {
                 ShardRange range = map.range(shard);
-                return new ClaimName(shard, open.name(), bid, range == null ? 0 : range.from(), range == null ? 0 : range.to());
+                return new ClaimName(
+                        shard, open.name(), bid, range == null ? 0 : range.from(), range == null ? 0 : range.to());
             };
             return leaders.call(claim.apply(home))
                     .thenCompose(atHome -> atHome.epoch() != bid.epoch()
                             ? completedFuture(outbidBy(atHome.epoch()))
                             : askAll(besides(home, map.now().shards()), claim)
-                                    .thenCompose(others -> catalog.refresh().thenApply(after -> judge(bid, map, atHome, others))));
+                                    .thenCompose(others ->
+                                            catalog.refresh().thenApply(after -> judge(bid, map, atHome, others))));
         });
     }
 
@@ -106,7 +110,9 @@ final class WriterNames {
             return outbidBy(highest);
         }
         // The marks may be from before a loss or a move that came meanwhile.
-        return history() == bid.history() && map.version() == catalog.shardMap().version() ? found(atHome, others) : outbidBy(bid.epoch() + 1);
+        return history() == bid.history() && map.version() == catalog.shardMap().version()
+                ? found(atHome, others)
+                : outbidBy(bid.epoch() + 1);
     }
 
     private CompletableFuture<WriterFound> resume(ResumeWriter resume) {
@@ -143,7 +149,8 @@ final class WriterNames {
         int home = homeOf(drop.name());
         IntFunction<ToShard<Done>> release = shard -> new ReleaseName(shard, drop.name(), drop.epoch(), false);
         return leaders.call(new ReleaseName(home, drop.name(), drop.epoch(), true))
-                .thenCompose(done -> askAll(besides(home, catalog.shardMap().now().shards()), release))
+                .thenCompose(
+                        done -> askAll(besides(home, catalog.shardMap().now().shards()), release))
                 .thenCompose(done -> leaders.call(release.apply(home)));
     }
 
@@ -157,7 +164,8 @@ final class WriterNames {
 
     private <R extends Message> CompletableFuture<List<R>> askAll(IntStream shards, IntFunction<ToShard<R>> request) {
         leaders.requireRoom();
-        return Futures.all(shards.mapToObj(shard -> leaders.call(request.apply(shard))).toList());
+        return Futures.all(
+                shards.mapToObj(shard -> leaders.call(request.apply(shard))).toList());
     }
 
     private static IntStream besides(int home, List<Integer> shards) {

@@ -12,11 +12,11 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.WriterFound;
-import java.util.ArrayList;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.wire.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -399,7 +399,15 @@ public final class BraidClient implements AutoCloseable {
 
         private Settings settings(Network used) {
             return new Settings(
-                    used, servers, token, zone, retryListener, searchesAddresses, writeBufferBytes, waitsWhenFull, waitsForDiskSpace);
+                    used,
+                    servers,
+                    token,
+                    zone,
+                    retryListener,
+                    searchesAddresses,
+                    writeBufferBytes,
+                    waitsWhenFull,
+                    waitsForDiskSpace);
         }
 
         public BraidClient build() {

@@ -45,7 +45,8 @@ public final class NamedWriter implements AutoCloseable {
     private CompletableFuture<Void> lastCheckpoint = CompletableFuture.completedFuture(null);
 
     /** The writer and the nodes are this one's alone. */
-    NamedWriter(String name, WriterFound found, LoopGate gate, Nodes nodes, Writer writer, Consumer<NamedWriter> onEnded) {
+    NamedWriter(
+            String name, WriterFound found, LoopGate gate, Nodes nodes, Writer writer, Consumer<NamedWriter> onEnded) {
         this.name = name;
         this.found = found;
         this.gate = gate;
@@ -93,13 +94,13 @@ public final class NamedWriter implements AutoCloseable {
         }
         Bytes copy = Bytes.of(at.copy());
         synchronized (writing) {
-        NamedWriterProtocol.requireNext(position, copy);
-        try {
-            writer.writeAt(copy, table, key, value, headers);
-        } catch (BraidException refusal) {
-            throw Objects.requireNonNullElse(ended, refusal);
-        }
-        position = copy;
+            NamedWriterProtocol.requireNext(position, copy);
+            try {
+                writer.writeAt(copy, table, key, value, headers);
+            } catch (BraidException refusal) {
+                throw Objects.requireNonNullElse(ended, refusal);
+            }
+            position = copy;
         }
     }
 
@@ -115,10 +116,14 @@ public final class NamedWriter implements AutoCloseable {
     public synchronized CompletableFuture<Void> checkpoint(Bytes state) {
         NamedWriterProtocol.requireStateSize(state);
         Bytes last = position;
-        Bytes at = last.length() > 0 ? last : lastCheckpoint().map(Checkpoint::position).orElse(last);
-        SaveCheckpoint save = new SaveCheckpoint(name, epoch(), ++checkpoints, new Checkpoint(at, Bytes.of(state.copy())));
+        Bytes at = last.length() > 0
+                ? last
+                : lastCheckpoint().map(Checkpoint::position).orElse(last);
+        SaveCheckpoint save =
+                new SaveCheckpoint(name, epoch(), ++checkpoints, new Checkpoint(at, Bytes.of(state.copy())));
         lastCheckpoint = orWhyEnded(CompletableFuture.allOf(flush(), lastCheckpoint)
-                .thenCompose(saved -> gate.submit(() -> Futures.retrying(nodes.loop, FOR_EVER, () -> ended == null, () -> nodes.call(save))))
+                .thenCompose(saved -> gate.submit(
+                        () -> Futures.retrying(nodes.loop, FOR_EVER, () -> ended == null, () -> nodes.call(save))))
                 .thenAccept(done -> {}));
         return lastCheckpoint.copy();
     }
@@ -150,9 +155,11 @@ public final class NamedWriter implements AutoCloseable {
     private CompletableFuture<Void> orWhyEnded(CompletableFuture<Void> work) {
         return work.handle((done, error) -> {
             if (error != null) {
-                end(Futures.cause(error) instanceof BraidException why
-                        ? why
-                        : new BraidException(ErrorCode.INTERNAL, "The writer has stopped because of a bug: " + error));
+                end(
+                        Futures.cause(error) instanceof BraidException why
+                                ? why
+                                : new BraidException(
+                                        ErrorCode.INTERNAL, "The writer has stopped because of a bug: " + error));
             }
             BraidException failure = ended;
             if (failure != null) {

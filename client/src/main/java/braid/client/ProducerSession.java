@@ -367,18 +367,19 @@ final class ProducerSession {
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
-                shard,
-                id,
-                session.since(),
-                batch.number,
-                acknowledged,
-                batch.changes,
-                false,
-                Batch.ANY_RECOVERIES,
-                "",
-                deadlines.next(),
-                batch.tableSum(),
-                reached).spanning(Spans.of(batch.writes));
+                        shard,
+                        id,
+                        session.since(),
+                        batch.number,
+                        acknowledged,
+                        batch.changes,
+                        false,
+                        Batch.ANY_RECOVERIES,
+                        "",
+                        deadlines.next(),
+                        batch.tableSum(),
+                        reached)
+                .spanning(Spans.of(batch.writes));
     }
 
     private InFlight nextBatch() {

@@ -32,7 +32,8 @@ final class Spans {
         Bytes position = requireNonNull(write.position);
         PendingWrites.Result placed = write.results.get(0);
         ShardMarks known = marks.get(write.shard);
-        if (known != null && known.cover(requireNonNull(placed.destination).table.slotOf(placed.partition), position)) {
+        if (known != null
+                && known.cover(requireNonNull(placed.destination).table.slotOf(placed.partition), position)) {
             return false;
         }
         write.span = new Span(name, epoch, lastPositions.getOrDefault(write.shard, Bytes.EMPTY), position);
@@ -45,6 +46,10 @@ final class Spans {
         Span first = batch.get(0).span;
         return first == null
                 ? null
-                : new Span(first.name(), first.epoch(), first.after(), requireNonNull(batch.get(batch.size() - 1).position));
+                : new Span(
+                        first.name(),
+                        first.epoch(),
+                        first.after(),
+                        requireNonNull(batch.get(batch.size() - 1).position));
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.Admin;
 import braid.client.BraidClient;
+import braid.client.NamedWriter;
 import braid.client.Start;
 import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
@@ -49,10 +50,9 @@ import braid.protocol.NamedWriterProtocol.DropWriter;
 import braid.protocol.NamedWriterProtocol.ResumeWriter;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.Span;
-import braid.client.NamedWriter;
-import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.TableDrop;
+import braid.protocol.WriteProtocol.Batch;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -444,9 +444,12 @@ final class HiddenFeedsTest {
         Checkpoint forged = new Checkpoint(Bytes.utf8("9"), Bytes.EMPTY);
 
         assertThat(isForbidden(stranger.openNamedWriter("orders.outbox"))).isTrue();
-        assertThat(isForbidden(stranger.call(new ResumeWriter("orders.outbox", own.epoch(), List.of())))).isTrue();
-        assertThat(isForbidden(stranger.call(new SaveCheckpoint("orders.outbox", own.epoch(), 0, forged)))).isTrue();
-        assertThat(isForbidden(stranger.call(new DropWriter("orders.outbox", own.epoch())))).isTrue();
+        assertThat(isForbidden(stranger.call(new ResumeWriter("orders.outbox", own.epoch(), List.of()))))
+                .isTrue();
+        assertThat(isForbidden(stranger.call(new SaveCheckpoint("orders.outbox", own.epoch(), 0, forged))))
+                .isTrue();
+        assertThat(isForbidden(stranger.call(new DropWriter("orders.outbox", own.epoch()))))
+                .isTrue();
         assertThat(isForbidden(stranger.namedWriters().list())).isTrue();
 
         own.put("orders", Bytes.utf8("a"), Bytes.utf8("b"), Bytes.utf8("1"));
@@ -461,7 +464,8 @@ final class HiddenFeedsTest {
         WriteAuthorizer authorizer = new WriteAuthorizer(null, token);
         Batch plain = new Batch(0, 1, 0, 1, 0, Bytes.EMPTY, false);
 
-        assertThat(authorizer.refusalOf(plain.spanning(new Span("orders", 1, Bytes.EMPTY, Bytes.utf8("1"))))).isNull();
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("orders", 1, Bytes.EMPTY, Bytes.utf8("1")))))
+                .isNull();
         assertThat(authorizer.refusalOf(plain.spanning(new Span("outbox", 1, Bytes.EMPTY, Bytes.utf8("1")))))
                 .extracting(BraidException::code)
                 .isEqualTo(ErrorCode.FORBIDDEN);

@@ -83,7 +83,8 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      *     is none since the name began
      */
     @Tag(1541)
-    public record WriterFound(long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint, List<ShardMarks> shards)
+    public record WriterFound(
+            long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint, List<ShardMarks> shards)
             implements Message {}
 
     /** Asks for the checkpoint and some shards' marks, for a sender that keeps nothing but the epoch. */
@@ -96,7 +97,8 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * @param number counts an epoch's checkpoints from 1, so that a shard notices a lost one; or 0 if the sender cannot count
      */
     @Tag(1543)
-    public record SaveCheckpoint(String name, long epoch, long number, Checkpoint checkpoint) implements Request<Done> {}
+    public record SaveCheckpoint(String name, long epoch, long number, Checkpoint checkpoint)
+            implements Request<Done> {}
 
     @Tag(1544)
     public record ListWriters() implements Request<WriterList> {}

@@ -126,7 +126,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             String token,
             @Nullable LeaderTime deadline,
             long tableSum,
-            @Nullable LogPoint follows, @Nullable Span span) {
+            @Nullable LogPoint follows,
+            @Nullable Span span) {
         /** The sum of a sender that knows its tables by other means. */
         public static final long ANY_TABLES = 0;
 
@@ -168,7 +169,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
-                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null, in.hasRemaining() ? Records.readNullable(in, Span.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
+                        in.hasRemaining() ? Records.readNullable(in, Span.class) : null);
             }
         };
 
@@ -192,19 +194,32 @@ public final class WriteProtocol implements Vocabulary.Protocol {
 
         /** Makes a batch of a writer without a name. */
         public Batch(
-            int shard,
-            long session,
-            long since,
-            long number,
-            long acknowledged,
-            Bytes changes,
-            boolean sparse,
-            int recoveries,
-            String token,
-            @Nullable LeaderTime deadline,
-            long tableSum,
-            @Nullable LogPoint follows) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, token, deadline, tableSum, follows, null);
+                int shard,
+                long session,
+                long since,
+                long number,
+                long acknowledged,
+                Bytes changes,
+                boolean sparse,
+                int recoveries,
+                String token,
+                @Nullable LeaderTime deadline,
+                long tableSum,
+                @Nullable LogPoint follows) {
+            this(
+                    shard,
+                    session,
+                    since,
+                    number,
+                    acknowledged,
+                    changes,
+                    sparse,
+                    recoveries,
+                    token,
+                    deadline,
+                    tableSum,
+                    follows,
+                    null);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
@@ -214,7 +229,22 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
 
         public Batch spanning(@Nullable Span named) {
-            return named == null ? this : new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, token, deadline, tableSum, follows, named);
+            return named == null
+                    ? this
+                    : new Batch(
+                            shard,
+                            session,
+                            since,
+                            number,
+                            acknowledged,
+                            changes,
+                            sparse,
+                            recoveries,
+                            token,
+                            deadline,
+                            tableSum,
+                            follows,
+                            named);
         }
 
         public Batch ofToken(String name) {
@@ -230,7 +260,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     name,
                     deadline,
                     tableSum,
-                    follows, span);
+                    follows,
+                    span);
         }
 
         public Batch until(LeaderTime last) {
@@ -246,7 +277,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     token,
                     last,
                     tableSum,
-                    follows, span);
+                    follows,
+                    span);
         }
 
         public Batch forTables(long sum) {
@@ -262,7 +294,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     token,
                     deadline,
                     sum,
-                    follows, span);
+                    follows,
+                    span);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */

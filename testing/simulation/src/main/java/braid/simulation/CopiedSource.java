@@ -74,7 +74,9 @@ final class CopiedSource {
 
     int size() {
         while (!ending && rows.size() < (cluster.world.nowMicros() - startMicros) / MICROS_FOR_EACH) {
-            add(cluster.pick(tables), cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
+            add(
+                    cluster.pick(tables),
+                    cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
         }
         return rows.size();
     }
@@ -111,13 +113,20 @@ final class CopiedSource {
             boolean hasLoss = cluster.history.loss() != null;
             // Only the clocks can tell a cluster about the epochs that it has lost.
             boolean isUntold = hasLoss && lowestClockMillis.getAsLong() <= Stamps.toMillis(earlierEpoch);
-            check(isUntold || (writer.epoch() > earlierEpoch && epochs.add(writer.epoch())), "An epoch went back", writer.epoch(), earlierEpoch);
+            check(
+                    isUntold || (writer.epoch() > earlierEpoch && epochs.add(writer.epoch())),
+                    "An epoch went back",
+                    writer.epoch(),
+                    earlierEpoch);
             highestEpoch = writer.epoch() > earlierEpoch ? Math.max(highestEpoch, writer.epoch()) : writer.epoch();
             check(hasLoss || !writer.hasLostHistory(), "A writer was told of a loss that there was not");
             Checkpoint found = writer.lastCheckpoint().orElse(null);
             int count = found == null ? 0 : SimCopier.countIn(found);
             check(hasLoss || count >= earlierCheckpoint, "A checkpoint went back", count, earlierCheckpoint);
-            check(found == null || found.position().equals(positionOf(count - 1)), "A checkpoint has another position", count);
+            check(
+                    found == null || found.position().equals(positionOf(count - 1)),
+                    "A checkpoint has another position",
+                    count);
         };
     }
 
@@ -152,9 +161,14 @@ final class CopiedSource {
                 "the last changes to be read",
                 () -> read.stream().filter(index -> index >= first).count() == rows.size() - first,
                 state);
-        Catalog catalog = cluster.leaderOf(Catalog.SHARD).orElseThrow().node().context().catalog();
-        boolean wasRolledBackUnnoticed = cluster.history.loss() != null && catalog.recoveries().isEmpty();
-        check(wasRolledBackUnnoticed || savedWhenFenced.isEmpty(), "A fenced writer has saved something", savedWhenFenced);
+        Catalog catalog =
+                cluster.leaderOf(Catalog.SHARD).orElseThrow().node().context().catalog();
+        boolean wasRolledBackUnnoticed =
+                cluster.history.loss() != null && catalog.recoveries().isEmpty();
+        check(
+                wasRolledBackUnnoticed || savedWhenFenced.isEmpty(),
+                "A fenced writer has saved something",
+                savedWhenFenced);
     }
 
     private void add(Table table, int key) {
@@ -193,7 +207,10 @@ final class CopiedSource {
 
     private void onReaderEnded(BraidException why) {
         check(
-                why.isRetryable() || why.code() == ErrorCode.CURSOR_EXPIRED || why.code() == ErrorCode.CURSOR_UNSAFE || why.code() == ErrorCode.CLOSED,
+                why.isRetryable()
+                        || why.code() == ErrorCode.CURSOR_EXPIRED
+                        || why.code() == ErrorCode.CURSOR_UNSAFE
+                        || why.code() == ErrorCode.CLOSED,
                 "The copy's reader failed",
                 why);
         if (why.code() != ErrorCode.CLOSED) {
@@ -205,7 +222,12 @@ final class CopiedSource {
         String note = change.headers().get(0).valueText();
         int index = Integer.parseInt(note.replace(" fenced", ""));
         Row seen = new Row(change.table(), change.keyText(), change.value() == null, change.sequence());
-        check(seen.equals(rows.get(index)), "A position was saved twice, out of order, or behind a gap", index, seen, rows.get(index));
+        check(
+                seen.equals(rows.get(index)),
+                "A position was saved twice, out of order, or behind a gap",
+                index,
+                seen,
+                rows.get(index));
         if (note.endsWith("fenced")) {
             savedWhenFenced.add("change " + index);
         }

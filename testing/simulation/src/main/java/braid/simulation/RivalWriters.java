@@ -35,7 +35,11 @@ final class RivalWriters {
                 : Policy.DEFAULT;
         cluster = new SimCluster(
                 world,
-                new Plan(random.nextBoolean() ? 3 : 5, random.nextInt(2, 6), policy, Simulation.tuning(600, 3, 500, 20_000, 0, 0)));
+                new Plan(
+                        random.nextBoolean() ? 3 : 5,
+                        random.nextInt(2, 6),
+                        policy,
+                        Simulation.tuning(600, 3, 500, 20_000, 0, 0)));
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -83,7 +87,9 @@ final class RivalWriters {
             long backedUpAt = world.nowMicros();
             disaster.restoreAfter(random.nextLong(STORM_MICROS / 2));
             // Unless a rollback is announced, a writer that lives on may notice it only by a lost checkpoint.
-            copiers.stream().filter(copier -> !copier.hasCheckpointedSince(backedUpAt)).forEach(SimCopier::crash);
+            copiers.stream()
+                    .filter(copier -> !copier.hasCheckpointedSince(backedUpAt))
+                    .forEach(SimCopier::crash);
         } else {
             disaster.loseMajorityAfter(random.nextLong(STORM_MICROS / 2));
         }

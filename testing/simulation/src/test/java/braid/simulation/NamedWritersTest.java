@@ -88,7 +88,10 @@ class NamedWritersTest extends Story {
 
         assertThat(list()).isEmpty();
         IntStream.range(0, 3)
-                .forEach(shard -> assertThat(SimCluster.shardOn(leaderOf(shard), shard).registers().under("writer/")).isEmpty());
+                .forEach(shard -> assertThat(SimCluster.shardOn(leaderOf(shard), shard)
+                                .registers()
+                                .under("writer/"))
+                        .isEmpty());
         assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> copy(first, 10, 11));
         NamedWriter second = open();
         assertThat(second.epoch()).isGreaterThan(first.epoch());
@@ -139,8 +142,11 @@ class NamedWritersTest extends Story {
 
         assertRefused(ErrorCode.INVALID_ARGUMENT, () -> world.await(cluster.operator.openNamedWriter("a/b")));
         assertRefused(ErrorCode.INVALID_ARGUMENT, () -> copy(own, 5, 6));
-        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> own.delete("orders", Bytes.utf8("key"), Bytes.utf8("9".repeat(65))));
-        assertRefused(ErrorCode.TOO_LARGE, () -> world.await(own.checkpoint(Bytes.of(new byte[Limits.WRITER_STATE_BYTES + 1]))));
+        assertRefused(
+                ErrorCode.INVALID_ARGUMENT, () -> own.delete("orders", Bytes.utf8("key"), Bytes.utf8("9".repeat(65))));
+        assertRefused(
+                ErrorCode.TOO_LARGE,
+                () -> world.await(own.checkpoint(Bytes.of(new byte[Limits.WRITER_STATE_BYTES + 1]))));
 
         copy(own, 6, 7);
         world.await(own.checkpoint(Bytes.of(new byte[Limits.WRITER_STATE_BYTES])));
@@ -170,7 +176,8 @@ class NamedWritersTest extends Story {
     }
 
     private void copy(NamedWriter own, int from, int to) {
-        IntStream.range(from, to).forEach(i -> own.put("orders", Bytes.utf8("key" + i), Bytes.utf8("" + i), position(i)));
+        IntStream.range(from, to)
+                .forEach(i -> own.put("orders", Bytes.utf8("key" + i), Bytes.utf8("" + i), position(i)));
         world.await(own.flush());
     }
 
