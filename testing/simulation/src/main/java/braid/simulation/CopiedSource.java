@@ -91,7 +91,7 @@ final class CopiedSource {
 
     /** Positions have gaps and differ in length. */
     static Bytes positionOf(int index) {
-        return Bytes.utf8("%06d".formatted(index / 2 * 7) + (index % 2 == 0 ? "" : "é"));
+        return Bytes.utf8((1_000_000 + index / 2 * 7) + (index % 2 == 0 ? "" : "x"));
     }
 
     void send(int index, NamedWriter writer) {
