@@ -165,7 +165,7 @@ public final class NamedWriter implements AutoCloseable {
             if (failure != null) {
                 throw failure;
             }
-            return done;
+            return null;
         });
     }
 }

@@ -219,7 +219,7 @@ final class CopiedSource {
     }
 
     private void take(Change change) {
-        String note = change.headers().get(0).valueText();
+        String note = String.valueOf(change.headers().get(0).valueText());
         int index = Integer.parseInt(note.replace(" fenced", ""));
         Row seen = new Row(change.table(), change.keyText(), change.value() == null, change.sequence());
         check(
