@@ -164,7 +164,7 @@ final class ProducerSession {
 
     /** Hands over the batches that should go now. */
     void send(BiConsumer<Link, Batch> out) {
-        if (isIdle() || paused || opening) {
+        if (isIdle() || paused || opening || outcomes.hasStopped()) {
             return;
         }
         Link through = route.link();
@@ -367,18 +367,19 @@ final class ProducerSession {
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
-                shard,
-                id,
-                session.since(),
-                batch.number,
-                acknowledged,
-                batch.changes,
-                false,
-                Batch.ANY_RECOVERIES,
-                "",
-                deadlines.next(),
-                batch.tableSum(),
-                reached);
+                        shard,
+                        id,
+                        session.since(),
+                        batch.number,
+                        acknowledged,
+                        batch.changes,
+                        false,
+                        Batch.ANY_RECOVERIES,
+                        "",
+                        deadlines.next(),
+                        batch.tableSum(),
+                        reached)
+                .spanning(Spans.of(batch.writes));
     }
 
     private InFlight nextBatch() {
