@@ -1,12 +1,9 @@
 package braid.catalog;
 
-import braid.model.ErrorCode;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a table keeps each key's latest value beyond retention. Its three numbers are the tickets of operators' requests, or 0.
@@ -15,12 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param discarded of the last that gave the values up. Only that deletes them: a catalog that has lost this record does not
  * @param accepted of the last that took the values for the whole table, though changes had been trimmed before they were kept
  */
-public record Keeping(
-        int table,
-        boolean latest,
-        long changed,
-        long discarded,
-        long accepted) {
+public record Keeping(int table, boolean latest, long changed, long discarded, long accepted) {
     /** By table id. A table that has never kept its latest values has none. */
     public static final Kind<Keeping> KIND = new Kind<>("keep/", Keeping.class);
 
@@ -28,8 +20,6 @@ public record Keeping(
         Keeping recorded = catalog.get(KIND, table);
         return recorded == null ? new Keeping(table, false, 0, 0, 0) : recorded;
     }
-
-
 
     /** Returns the ids of the tables that keep their latest values. */
     public static List<Integer> tablesIn(Catalog catalog) {
@@ -39,11 +29,7 @@ public record Keeping(
                 .toList();
     }
 
-
-
-
-
-/** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
+    /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
     public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {
         return reason.code() != ErrorCode.CURSOR_EXPIRED
                         || !feed.tables().stream().allMatch(table -> of(catalog, table.id()).latest)
@@ -53,6 +39,4 @@ public record Keeping(
                         reason.getMessage().replace(" Reload your copy, then read from earliest.", "")
                                 + " Empty your copy, then read from snapshot, or move the group there with 'braid group seek --to snapshot'.");
     }
-
-
 }

@@ -40,9 +40,9 @@ public final class RetentionRules {
             mixed = mix(mix(mix(mixed, rule.table), rule.retention.millis()), rule.retention.bytes());
         }
         for (Keeping keeping : catalog.all(Keeping.KIND, "")) {
-mixed = mix(mix(mixed, keeping.table()), keeping.changed());
-}
-this.digest = mixed;
+            mixed = mix(mix(mixed, keeping.table()), keeping.changed());
+        }
+        this.digest = mixed;
         this.retentions = LongStream.concat(
                         LongStream.of(cluster.retentionMillis()),
                         byTable.keySet().stream().mapToLong(this::millisOf))

@@ -39,10 +39,10 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
             implements ToShard<SnapshotRows> {}
 
     /** Rows, and where the next read begins unless nothing is left. */
-@Tag(1487)
-public record SnapshotRows(List<Piece> pieces, @Nullable Position reached) implements Message {}
+    @Tag(1487)
+    public record SnapshotRows(List<Piece> pieces, @Nullable Position reached) implements Message {}
 
-@Tag(1488)
+    @Tag(1488)
     public record ListValueTroubles() implements Request<ValueTroubles> {}
 
     @Tag(1489)

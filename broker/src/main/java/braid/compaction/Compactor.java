@@ -1,10 +1,10 @@
 package braid.compaction;
 
-import braid.catalog.RetentionRules;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
+import braid.catalog.RetentionRules;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.compaction.CompactionProtocol.ValueTroubles;
@@ -55,9 +55,9 @@ final class Compactor {
     private final NodeContext context;
     private final Shards shards;
     private final ValueFolder folder;
-    
+
     private final Rewriter rewriter;
-    
+
     private final Map<Shard, Trigger> seen = new HashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
     private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
@@ -68,16 +68,14 @@ final class Compactor {
     /** The inputs of the merges that are under way. */
     private final Map<Job, List<ValueFile>> merging = new HashMap<>();
 
-    
-
     Compactor(NodeContext context, Shards shards, ValueFolder folder) {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
         this.rewriter = new Rewriter(context, folder);
-context.dispatcher()
+        context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
-        
+
         shards.observe(new Shards.Observer() {
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
@@ -94,7 +92,7 @@ context.dispatcher()
         List<TableValues> tables = List.copyOf(due);
         due.clear();
         tables.forEach(this::review);
-        
+
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }
 
@@ -133,8 +131,9 @@ context.dispatcher()
     private void lookForWork(Shard shard) {
         Manifest history = shard.logs().history().latest();
         RetentionRules rules = context.catalog().rules();
-Trigger now = new Trigger(shard.replica().term(), history.openStart(), history.trims(), rules == null ? 0 : rules.digest());
-if (!now.equals(seen.put(shard, now))) {
+        Trigger now = new Trigger(
+                shard.replica().term(), history.openStart(), history.trims(), rules == null ? 0 : rules.digest());
+        if (!now.equals(seen.put(shard, now))) {
             Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(context.catalog()).stream())
                     .forEach(table -> due.add(new TableValues(shard, table)));
         }
@@ -144,7 +143,7 @@ if (!now.equals(seen.put(shard, now))) {
         if (!isLed(values.shard())) {
             return;
         }
-        
+
         incomplete.remove(values);
         if (values.unacceptedGap(context.catalog()) != null) {
             incomplete.add(values);
@@ -179,8 +178,7 @@ if (!now.equals(seen.put(shard, now))) {
         } else if (lane == Lane.SECOND_MERGE) {
             return List.of();
         }
-        return !nextErasureAt.containsKey(values)
-                        && MergePolicy.isErasureDue(files, values.trimmedThrough())
+        return !nextErasureAt.containsKey(values) && MergePolicy.isErasureDue(files, values.trimmedThrough())
                 ? files
                 : MergePolicy.bySize(files);
     }

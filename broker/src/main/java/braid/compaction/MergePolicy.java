@@ -37,6 +37,6 @@ final class MergePolicy {
 
     /** Returns whether retention has passed a delete, so that all files must be rewritten without its key's earlier values. */
     static boolean isErasureDue(List<ValueFile> files, long trimmedThrough) {
-        return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough );
+        return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough);
     }
 }

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.host.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -10,6 +9,7 @@ import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Lane;
 import braid.compaction.TableValues.Listing;
 import braid.config.NodeConfig;
+import braid.host.HeapShare;
 import braid.host.Host;
 import braid.host.Worker;
 import braid.latest.KeyTable;
@@ -18,12 +18,9 @@ import braid.latest.ValueFile;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Limits;
-import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
-import braid.model.Table;
 import braid.peer.NodeContext;
 import braid.raft.Members;
 import braid.replication.Replica;
@@ -40,8 +37,6 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Carries out a leader's rewrites. Each claims a name in the log, makes the file, waits until a majority of the replicas have
@@ -87,10 +82,10 @@ final class Rewriter {
 
     private final NodeContext context;
     private final ValueFolder folder;
-    
+
     private final Map<Lane, JobLimit> limits = new EnumMap<>(Lane.class);
     private final Map<Lane, KeyTable> keyTables = new EnumMap<>(Lane.class);
-    
+
     private long bytesWritten;
 
     Rewriter(NodeContext context, ValueFolder folder) {
@@ -101,8 +96,7 @@ final class Rewriter {
 
     static KeyTable newKeyTable(Host host) {
         return new KeyTable(
-                (int) Math.min(
-                        MOST_KEYS, HeapShare.LATEST_VALUES.ampleOf(host) / SHARE_BYTES_A_KEY),
+                (int) Math.min(MOST_KEYS, HeapShare.LATEST_VALUES.ampleOf(host) / SHARE_BYTES_A_KEY),
                 host.loop().random().nextLong());
     }
 
@@ -110,7 +104,7 @@ final class Rewriter {
     CompletableFuture<?> flush(TableValues values) {
         return claim(values, Lane.FLUSH).thenCompose(claim -> {
             long[] through = {values.through()};
-            
+
             LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
             return inTurn(claim, () -> {
                         List<Piece> pieces = new ArrayList<>();
@@ -126,8 +120,7 @@ final class Rewriter {
                             claim,
                             made,
                             listing -> withKeyless(listing, values, keyless.get())
-                                    .replacing(List.of(), made.orElse(null), through[0])
-                                    ))
+                                    .replacing(List.of(), made.orElse(null), through[0])))
                     .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
                             : CompletableFuture.failedFuture(error));
@@ -142,16 +135,10 @@ final class Rewriter {
                 return list(claim, Optional.empty(), listing -> listing);
             }
             boolean isOldest = inputs.size() == values.files().size();
-            
-            return inTurn(
-                            claim,
-                            () -> make(
-                                    claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys)))
-                    .thenCompose(made -> list(
-                            claim,
-                            made,
-                            listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)
-                                    ));
+
+            return inTurn(claim, () -> make(claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys)))
+                    .thenCompose(made ->
+                            list(claim, made, listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)));
         });
     }
 
@@ -166,7 +153,8 @@ final class Rewriter {
 
     private CompletableFuture<Claim> claim(TableValues values, Lane lane) {
         long term = values.shard().replica().term();
-        return values.endOfSnapshots().thenCompose(trimmed -> values.update(() -> values.toClaim(lane, trimmed), context.loop()))
+        return values.endOfSnapshots()
+                .thenCompose(trimmed -> values.update(() -> values.toClaim(lane, trimmed), context.loop()))
                 .thenApply(stamp -> new Claim(
                         values,
                         lane,
@@ -187,8 +175,9 @@ final class Rewriter {
     private CompletableFuture<Progress> readLog(Claim claim, List<Piece> pieces) {
         TableValues values = claim.values;
         long end = claim.name.claim();
-NodeConfig.Tuning tuning = context.config().tuning();
-long bytesAFlush = Math.min(HeapShare.LATEST_VALUES.of(context.host()) / 3, (long) tuning.windowBytes() * tuning.windowsPerFile());
+        NodeConfig.Tuning tuning = context.config().tuning();
+        long bytesAFlush = Math.min(
+                HeapShare.LATEST_VALUES.of(context.host()) / 3, (long) tuning.windowBytes() * tuning.windowsPerFile());
         return Steps.repeat(
                 context.loop(),
                 new Progress(values.through(), 0),
@@ -210,23 +199,16 @@ long bytesAFlush = Math.min(HeapShare.LATEST_VALUES.of(context.host()) / 3, (lon
     }
 
     private CompletableFuture<Optional<ValueFile>> make(
-            Claim claim,
-            boolean isOldest,
-            BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
+            Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
         claim.requireHeld();
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
-        Rewrite.Target target = new Rewrite.Target(
-                folder.disk(),
-                claim.name,
-                claim.values.points(),
-                isOldest);
+        Rewrite.Target target = new Rewrite.Target(folder.disk(), claim.name, claim.values.points(), isOldest);
         CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
                             return worker.submit(rewrite::step);
                         })
-                        
                         .thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
         return folder.track(claim.name, worker, made, Optional::isPresent);
     }
@@ -234,14 +216,15 @@ long bytesAFlush = Math.min(HeapShare.LATEST_VALUES.of(context.host()) / 3, (lon
     /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
     private CompletableFuture<Long> passTrimmed(Claim claim) {
         TableValues values = claim.values;
-        return values.lastTrimmed().thenCompose(lost -> list(claim, Optional.empty(), listing -> {
-            Gap before = listing.gap();
-            boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
-            long accepted = !isAtStart
-                    ? Keeping.of(context.catalog(), values.table()).accepted()
-                    : before == null ? 0 : before.accepted();
-            return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted));
-        }));
+        return values.lastTrimmed()
+                .thenCompose(lost -> list(claim, Optional.empty(), listing -> {
+                    Gap before = listing.gap();
+                    boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
+                    long accepted = !isAtStart
+                            ? Keeping.of(context.catalog(), values.table()).accepted()
+                            : before == null ? 0 : before.accepted();
+                    return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted));
+                }));
     }
 
     private CompletableFuture<Long> list(Claim claim, Optional<ValueFile> made, UnaryOperator<Listing> change) {

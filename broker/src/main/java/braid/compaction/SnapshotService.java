@@ -10,7 +10,6 @@ import braid.compaction.CompactionProtocol.ReserveSnapshot;
 import braid.compaction.CompactionProtocol.SnapshotReserved;
 import braid.compaction.CompactionProtocol.SnapshotRows;
 import braid.compaction.TableValues.Gap;
-import braid.compaction.TableValues.Listing;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
@@ -48,7 +47,6 @@ final class SnapshotService {
         shards.serve(ReserveSnapshot.class, this::reserve);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
-        
     }
 
     private static BraidException notKept(String table) {
@@ -95,10 +93,12 @@ final class SnapshotService {
 
     private CompletableFuture<Done> requireComplete(Shard shard, RequireComplete request) {
         long point = request.stamp();
-        return (shard.closedStamp() >= point  ? completedFuture(point) : shard.close(point))
+        return (shard.closedStamp() >= point ? completedFuture(point) : shard.close(point))
                 .thenComposeAsync(
-                        closed -> Futures.all(request.tables().stream().map(table -> requireComplete(new TableValues(shard, table), point)).toList()),
-context.loop())
+                        closed -> Futures.all(request.tables().stream()
+                                .map(table -> requireComplete(new TableValues(shard, table), point))
+                                .toList()),
+                        context.loop())
                 .thenApply(all -> new Done());
     }
 
@@ -131,23 +131,19 @@ context.loop())
         TableValues values =
                 new TableValues(shard, PartitionIds.table(request.after().partition()));
         if (!values.points().contains(point)) {
-return refuseUnreserved(values, point);
-}
-return reader.awaitFlush(values, point)
-.thenCompose(waited -> requireWhole(values, point))
+            return refuseUnreserved(values, point);
+        }
+        return reader.awaitFlush(values, point)
+                .thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
     }
-
-
-
-
 
     /** The files are chosen in the same turn of the loop in which they are found to have all that the snapshot needs. */
     private CompletableFuture<SnapshotRows> scan(TableValues values, ReadSnapshot request) {
         long point = request.after().stamp();
         if (!values.points().contains(point)) {
-return refuseUnreserved(values, point);
-}
+            return refuseUnreserved(values, point);
+        }
         if (!values.reach(point) || values.gapAt(point, context.catalog()) != null) {
             throw stillCompacting(values.shard());
         }
@@ -156,20 +152,23 @@ return refuseUnreserved(values, point);
                 new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), request.prefixes()));
     }
 
-private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, long point) {
+    private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, long point) {
         Catalog catalog = context.catalog();
-        return values.lastTrimmed().thenCompose(trimmed -> catalog.refresh().thenCompose(fresh -> {
-            boolean isGivenUp = point < Math.max(trimmed, Keeping.of(catalog, values.table()).discarded());
-            if (catalog.droppedTables().contains(values.table())) {
-                return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
-            }
-            return Futures.refused(
-                    isGivenUp ? ErrorCode.CURSOR_EXPIRED : ErrorCode.CURSOR_UNSAFE,
-                    (isGivenUp
-                    ? "Cannot read on in the snapshot of %s: retention has removed later changes, or the table has given up its latest values."
-                    : "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again.")
-                            .formatted(catalog.dates().timeOf(point)));
-        }));
+        return values.lastTrimmed()
+                .thenCompose(trimmed -> catalog.refresh().thenCompose(fresh -> {
+                    boolean isGivenUp = point
+                            < Math.max(
+                                    trimmed, Keeping.of(catalog, values.table()).discarded());
+                    if (catalog.droppedTables().contains(values.table())) {
+                        return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
+                    }
+                    return Futures.refused(
+                            isGivenUp ? ErrorCode.CURSOR_EXPIRED : ErrorCode.CURSOR_UNSAFE,
+                            (isGivenUp
+                                            ? "Cannot read on in the snapshot of %s: retention has removed later changes, or the table has given up its latest values."
+                                            : "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again.")
+                                    .formatted(catalog.dates().timeOf(point)));
+                }));
     }
 
     /** Refuses if the table may lack keys at a stamp. It goes by this node's copy of the catalog only if that has no objection. */
@@ -200,7 +199,7 @@ private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, lon
                 values.listing() == null && Keeping.of(catalog, values.table()).accepted() == 0;
         CompletableFuture<Long> lost = mayHaveUnnotedGap
                 ? values.lastTrimmed().thenApply(last -> values.listing() == null ? last : Stamps.NONE)
-: completedFuture(gap == null ? Stamps.NONE : gap.through());
+                : completedFuture(gap == null ? Stamps.NONE : gap.through());
         return lost.thenAccept(through -> {
             if (through != Stamps.NONE) {
 

@@ -4,18 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
-import braid.catalog.DroppedTables;
 import braid.catalog.Keeping;
-import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.RequireValues;
 import braid.host.Loop;
 import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
 import braid.model.ErrorCode;
-import braid.model.PartitionIds;
 import braid.model.PartitionSet;
-import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.peer.Peers;
@@ -29,7 +25,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -60,12 +55,16 @@ public record TableValues(Shard shard, int table) {
      * @param discarded the {@link Keeping#discarded} after which they were begun
      * @param gap set if changes were trimmed before they got here
      */
-public record Listing(List<ValueFile> files, long through, long discarded, @Nullable Gap gap) {
-Listing with(Gap newer) {
-return new Listing(files, through, discarded, newer);
-}
+    public record Listing(
+            List<ValueFile> files,
+            long through,
+            long discarded,
+            @Nullable Gap gap) {
+        Listing with(Gap newer) {
+            return new Listing(files, through, discarded, newer);
+        }
 
-/** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
+        /** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
         Listing replacing(List<ValueFile> old, @Nullable ValueFile made, long newThrough) {
             List<ValueFile> all = new ArrayList<>(files);
             int place = old.isEmpty() ? all.size() : all.indexOf(old.get(0));
@@ -115,8 +114,6 @@ return new Listing(files, through, discarded, newer);
     static SortedSet<Integer> tablesIn(Shard shard) {
         return tablesOf(shard.registers().under(PREFIX));
     }
-
-
 
     static SortedSet<Integer> tablesOf(List<Registers.Register> registers) {
         SortedSet<Integer> tables = new TreeSet<>();
@@ -183,14 +180,6 @@ return new Listing(files, through, discarded, newer);
         return Objects.requireNonNullElse(read("points", SnapshotPoints.class), SnapshotPoints.NONE);
     }
 
-
-
-
-
-
-
-
-
     /** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
@@ -223,9 +212,9 @@ return new Listing(files, through, discarded, newer);
     boolean areDiscarded(Catalog catalog) {
         Listing listing = listing();
         return catalog.droppedTables().contains(table)
-? !shard.registers().under(keyOf("")).isEmpty()
-: listing != null && Keeping.of(catalog, table).discarded() > listing.discarded;
-}
+                ? !shard.registers().under(keyOf("")).isEmpty()
+                : listing != null && Keeping.of(catalog, table).discarded() > listing.discarded;
+    }
 
     @Nullable
     Gap unacceptedGap(Catalog catalog) {
@@ -268,8 +257,6 @@ return new Listing(files, through, discarded, newer);
         return new Registers.Put(keyOf("files"), versionOf("files"), Records.encode(Listing.class, listing));
     }
 
-
-
     Registers.Put toUnlist() {
         return new Registers.Put(keyOf("files"), versionOf("files"), null);
     }
@@ -277,8 +264,6 @@ return new Listing(files, through, discarded, newer);
     Registers.Put toSet(SnapshotPoints points) {
         return new Registers.Put(keyOf("points"), versionOf("points"), Records.encode(SnapshotPoints.class, points));
     }
-
-
 
     List<Registers.Put> toRemoveAll() {
         return shard.registers().under(keyOf("")).stream()

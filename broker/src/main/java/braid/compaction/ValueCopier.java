@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.shard.CopyPace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.CopyValueFile;
@@ -14,6 +13,7 @@ import braid.link.LinkProtocol.Done;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
+import braid.shard.CopyPace;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.wire.Bytes;
@@ -47,13 +47,12 @@ final class ValueCopier {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
-this.pace = new CopyPace(context.loop());
+        this.pace = new CopyPace(context.loop());
         context.dispatcher()
                 .serve(
                         GetValuePages.class,
                         (link, get) -> readHere(get.file(), get.offset())
-                                .thenApply(pages ->
-                                        new ValuePages(pages, shards.writtenBytesPerSecond())));
+                                .thenApply(pages -> new ValuePages(pages, shards.writtenBytesPerSecond())));
         context.dispatcher().serve(CopyValueFile.class, (link, request) -> answer(request.file()));
         context.counters().add("latest_copied_bytes_total", () -> bytesCopied);
         context.counters().add("latest_repairs_total", () -> repairs);
@@ -154,11 +153,10 @@ this.pace = new CopyPace(context.loop());
                 .thenCompose(reply -> {
                     answering.add(node);
                     bytesCopied += reply.stored().length();
-return pace.paidFor(reply.stored().length(), reply.writtenBytesPerSecond()).thenApply(due -> reply);
+                    return pace.paidFor(reply.stored().length(), reply.writtenBytesPerSecond())
+                            .thenApply(due -> reply);
                 })
                 .handle((reply, down) ->
                         reply == null ? Bytes.EMPTY : CheckedPages.soundPartOf(reply.stored(), file, offset));
     }
-
-
 }

@@ -1,14 +1,13 @@
 package braid.compaction;
 
-import braid.partition.Storage;
-import braid.host.Loop;
 import braid.host.Disk;
-import braid.host.Host;
+import braid.host.Loop;
 import braid.host.Worker;
 import braid.latest.DamagedValuesException;
 import braid.latest.ValueFile;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.partition.Storage;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -48,8 +47,8 @@ final class ValueFolder {
     }
 
     private final Loop loop;
-private final Storage storage;
-private final Disk disk;
+    private final Storage storage;
+    private final Disk disk;
     private final Map<Owner, Set<ValueFile.Name>> files = new LinkedHashMap<>();
     private final Set<ValueFile.Name> damaged = new HashSet<>();
 
@@ -58,9 +57,9 @@ private final Disk disk;
 
     /** Blocks. */
     ValueFolder(Loop loop, Storage storage) throws IOException {
-this.loop = loop;
-this.storage = storage;
-this.disk = storage.watchedDisk();
+        this.loop = loop;
+        this.storage = storage;
+        this.disk = storage.watchedDisk();
         for (String unfinished : disk.list(ValueFile.Name.UNFINISHED_PREFIX)) {
             disk.delete(unfinished);
         }
@@ -76,16 +75,16 @@ this.disk = storage.watchedDisk();
     /** Returns the worker that copies, checks and deletes files. */
     Worker worker() {
         return worker("copy");
-}
+    }
 
-Worker worker(String job) {
-return storage.watchedWorker("latest-" + job);
-}
+    Worker worker(String job) {
+        return storage.watchedWorker("latest-" + job);
+    }
 
-/** Returns the disk that the workers must use. */
-Disk disk() {
-return disk;
-}
+    /** Returns the disk that the workers must use. */
+    Disk disk() {
+        return disk;
+    }
 
     Set<Owner> owners() {
         return files.keySet();
@@ -148,7 +147,7 @@ return disk;
 
     /** Makes a note durable unless it is there already. A full disk goes without, since deleting files must not wait for room. */
     void saveNote(Owner owner, Bytes note) {
-        
+
         String unfinished = ValueFile.Name.UNFINISHED_PREFIX + "listing";
         CompletableFuture<Boolean> saved = worker().submit(() -> {
             if (read(owner).equals(Optional.of(note))) {

@@ -1,9 +1,9 @@
 package braid.compaction;
 
-import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.host.HeapShare;
 import braid.host.Host;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
@@ -100,12 +100,8 @@ final class ValueReader {
         SnapshotScan scan = scans.computeIfAbsent(
                 lane,
                 number -> new SnapshotScan(
-                        folder.disk(),
-                        Rewriter.newKeyTable(host),
-                        () -> HeapShare.LATEST_VALUES.of(host) / workers));
+                        folder.disk(), Rewriter.newKeyTable(host), () -> HeapShare.LATEST_VALUES.of(host) / workers));
         lastReadAt = context.loop().nowMicros();
-        return folder.worker("read-" + lane)
-                .submit(() -> job.apply(scan))
-                .exceptionallyCompose(folder::refusalFor);
+        return folder.worker("read-" + lane).submit(() -> job.apply(scan)).exceptionallyCompose(folder::refusalFor);
     }
 }

@@ -11,11 +11,11 @@ import braid.model.View;
  */
 record FlowKey(View view, long earliestAt, boolean relayed) {
     /** Few readers share a snapshot, so each node asks the shards for its rows itself. */
-boolean isSnapshot() {
-return earliestAt < 0;
-}
+    boolean isSnapshot() {
+        return earliestAt < 0;
+    }
 
-/** A merger of a whole feed must hear from every shard before its first page. Any other source asks only a few. */
+    /** A merger of a whole feed must hear from every shard before its first page. Any other source asks only a few. */
     boolean isSlowToOpen() {
         return !relayed && view.stream() == View.WHOLE_FEED;
     }

@@ -174,7 +174,9 @@ final class Flows {
 
     /** Makes a snapshot the remedy for an expired cursor, if the view has one. Only the client's own node does so. */
     BraidException withRemedy(BraidException reason, FlowKey key) {
-        Feed feed = key.relayed() && !key.view().firstLayout() ? context.catalog().feed(key.view().feed()) : null;
+        Feed feed = key.relayed() && !key.view().firstLayout()
+                ? context.catalog().feed(key.view().feed())
+                : null;
         return feed == null ? reason : Keeping.withRemedy(reason, context.catalog(), feed);
     }
 

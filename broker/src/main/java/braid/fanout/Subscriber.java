@@ -136,7 +136,7 @@ final class Subscriber extends OutgoingSubscription {
                                 reason.getMessage()
                                         + " A new group starts so early because a restore or a recovery may have lost it."
                                         + " Seek it, and see 'braid group accept-new'.")
-: flows.withRemedy(reason, topic));
+                        : flows.withRemedy(reason, topic));
     }
 
     @Override

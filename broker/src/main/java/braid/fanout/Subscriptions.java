@@ -50,7 +50,8 @@ public final class Subscriptions {
         this.flows = new Flows(
                 context,
                 mergers.openings(),
-                (feed, topic, after, sink) -> topic.relayed() && !topic.isSnapshot() ? new Upstream(
+                (feed, topic, after, sink) -> topic.relayed() && !topic.isSnapshot()
+                        ? new Upstream(
                                 incomingSubscriptions,
                                 context.mergerShard(topic.view(), feed),
                                 topic.view(),
@@ -153,7 +154,8 @@ public final class Subscriptions {
                     ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' has no such stream or partition.");
         }
         if (request.after().stamp() < Stamps.NONE || !request.lineage().allows(request.after())) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative, or outside its snapshot.");
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "A position cannot be negative, or outside its snapshot.");
         }
         flows.judge.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
     }

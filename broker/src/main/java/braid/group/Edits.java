@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.model.Position;
 import static braid.group.GroupRecord.NOBODY;
 import static braid.protocol.Arguments.require;
 
@@ -11,6 +10,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol;

@@ -1,10 +1,10 @@
 package braid.group;
 
-import braid.catalog.Keeping;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
+import braid.catalog.Keeping;
 import braid.group.CoordinatorProtocol.Expired;
 import braid.group.CoordinatorProtocol.FindExpired;
 import braid.group.CoordinatorProtocol.Trimmed;

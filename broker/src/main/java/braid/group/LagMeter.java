@@ -357,7 +357,11 @@ final class LagMeter {
     private CompletableFuture<Long> countBetween(
             int shard, PartitionSet set, Position from, long through, long earliestAt) {
         // Within a snapshot, the reader has had nothing of the partitions that it has not reached.
-CompletableFuture<Long> before = from.changesIn(set, (part, stamp) -> stamp < -earliestAt ? CompletableFuture.completedFuture(0L) : count(shard, part, stamp, earliestAt));
+        CompletableFuture<Long> before = from.changesIn(
+                set,
+                (part, stamp) -> stamp < -earliestAt
+                        ? CompletableFuture.completedFuture(0L)
+                        : count(shard, part, stamp, earliestAt));
         return before.thenCompose(
                 done -> count(shard, set, through, earliestAt).thenApply(all -> Math.max(0, all - done)));
     }

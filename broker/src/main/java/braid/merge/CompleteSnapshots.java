@@ -1,9 +1,9 @@
 package braid.merge;
 
-import braid.model.ShardMap;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.link.Futures;
 import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.model.Table;
 import braid.peer.Leaders;
 import java.util.LinkedHashMap;
@@ -32,7 +32,8 @@ final class CompleteSnapshots {
         Snapshot snapshot = new Snapshot(feed.tables().stream().map(Table::id).toList(), stamp);
         CompletableFuture<?> answer = answers.get(snapshot);
         if (answer == null || answer.isCompletedExceptionally()) {
-            answer = Futures.all(map.at(stamp).shards().stream().map(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
+            answer = Futures.all(map.at(stamp).shards().stream()
+                    .map(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
                     .toList());
             answers.put(snapshot, answer);
             if (answers.size() > MOST_REMEMBERED) {

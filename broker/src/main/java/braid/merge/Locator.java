@@ -96,7 +96,7 @@ public final class Locator {
         return switch (request.edge()) {
             case EARLIEST -> earliest(feed, views, shards);
             case LATEST -> latest(feed, views, shards, request);
-case SNAPSHOT -> snapshot(feed, views, shards);
+            case SNAPSHOT -> snapshot(feed, views, shards);
             case TIME, AGE ->
                 context.clock()
                         .compare()

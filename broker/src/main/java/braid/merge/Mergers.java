@@ -1,11 +1,11 @@
 package braid.merge;
 
-import braid.model.Lineage;
 import braid.catalog.HandOffIndexes;
 import braid.host.HeapShare;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.View;
@@ -26,7 +26,7 @@ public final class Mergers {
     final IncomingSubscriptions incomingSubscriptions;
     final LargeEntries largeEntries;
     final CreditBudget readAhead;
-private final CompleteSnapshots completeSnapshots;
+    private final CompleteSnapshots completeSnapshots;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long uncheckedBytes;
     private long pages;
@@ -37,7 +37,7 @@ private final CompleteSnapshots completeSnapshots;
         this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new OpeningPacer(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
-this.completeSnapshots = new CompleteSnapshots(context.leaders());
+        this.completeSnapshots = new CompleteSnapshots(context.leaders());
         this.largeEntries = new LargeEntries(() -> HeapShare.LARGE_ENTRIES.of(context.host()));
         this.readAhead =
                 new CreditBudget(() -> HeapShare.MERGERS.of(context.host()) * 5 / 6); // The rest is for overdrafts.
@@ -63,7 +63,9 @@ this.completeSnapshots = new CompleteSnapshots(context.leaders());
 
     public PageSource create(Feed feed, View view, Position after, long earliestAt, PageSource.Sink sink) {
         Lineage lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
-return lineage.isInSnapshot() ? new SnapshotSource(context, handOffs, completeSnapshots, view, after, lineage, sink) : new Merger(this, feed, view, after, earliestAt, sink);
+        return lineage.isInSnapshot()
+                ? new SnapshotSource(context, handOffs, completeSnapshots, view, after, lineage, sink)
+                : new Merger(this, feed, view, after, earliestAt, sink);
     }
 
     void add(Merger merger) {

@@ -1,7 +1,5 @@
 package braid.merge;
 
-import braid.model.ShardMap;
-import braid.shard.ShardProtocol.ReadEpoch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -16,8 +14,10 @@ import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.ReadEpoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,8 +121,7 @@ final class SnapshotSource implements PageSource {
             }
             asked.add(context.leaders()
                     .call(new ReadEpoch(shard, point, point))
-                    .thenAccept(epoch ->
-                            epochs.put(shard, epoch.id())));
+                    .thenAccept(epoch -> epochs.put(shard, epoch.id())));
         });
         ranges.stream()
                 .filter(range -> position.isBefore(point, range.end, 0))

@@ -31,7 +31,10 @@ final class SnapshotStamps {
                         .mapToObj(shard -> leaders.call(new ReserveSnapshot(shard, tables, atLeast)))
                         .toList())
                 .thenCompose(spans -> {
-                    long stamp = spans.stream().mapToLong(SnapshotReserved::from).max().orElseThrow();
+                    long stamp = spans.stream()
+                            .mapToLong(SnapshotReserved::from)
+                            .max()
+                            .orElseThrow();
                     if (spans.stream().allMatch(span -> stamp <= span.through())) {
                         return completedFuture(stamp);
                     }

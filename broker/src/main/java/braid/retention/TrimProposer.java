@@ -1,7 +1,7 @@
 package braid.retention;
 
-import braid.compaction.TableValues;
 import braid.catalog.RetentionRules;
+import braid.compaction.TableValues;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
@@ -263,17 +263,17 @@ final class TrimProposer {
                     }
                     if (pendingThrough > 0) {
                         boolean mayGoAhead = isCompacted(shard, TableStamps.ofAll(pendingThrough));
-announce(shard, new TrimPending(shard.id(), mayGoAhead ? pendingThrough : through.all()));
+                        announce(shard, new TrimPending(shard.id(), mayGoAhead ? pendingThrough : through.all()));
                     }
                 },
                 context.loop()::fail);
     }
 
     private boolean isCompacted(Shard shard, TableStamps through) {
-return TableValues.allowTrim(shard, context.catalog(), through::of);
-}
+        return TableValues.allowTrim(shard, context.catalog(), through::of);
+    }
 
-/** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */
+    /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */
     private long[] median(Shard shard, Wish latest, Function<Wish, long[]> stamps) {
         long ended = shard.logs().history().latest().openStart();
         long[] medians = new long[stamps.apply(latest).length];

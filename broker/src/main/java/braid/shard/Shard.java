@@ -484,11 +484,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
-public CompletableFuture<?> fetchNamedFiles() {
-return shards.fetchNamedFiles(this);
-}
+    public CompletableFuture<?> fetchNamedFiles() {
+        return shards.fetchNamedFiles(this);
+    }
 
-@Override
+    @Override
     public void restore(Checkpoint checkpoint) {
         generation++;
         watches.refuseAll();

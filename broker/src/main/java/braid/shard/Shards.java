@@ -1,12 +1,12 @@
 package braid.shard;
 
-import braid.model.Piece;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Piece;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.model.Words;
@@ -196,7 +196,8 @@ public final class Shards {
 
     /** Returns whether a replica is known to need repair. */
     public boolean hasDamage(Shard shard) {
-        return !shard.logs().history().damage().isEmpty() || observers.stream().anyMatch(observer -> observer.hasDamage(shard));
+        return !shard.logs().history().damage().isEmpty()
+                || observers.stream().anyMatch(observer -> observer.hasDamage(shard));
     }
 
     /** Completes when pieces that were read from files may go to a reader, at the pace that live readers can bear. */
@@ -293,7 +294,7 @@ public final class Shards {
 
     void forget(Shard shard) {
         byId.remove(shard.id(), shard);
-tell(observer -> observer.onRemoved(shard));
+        tell(observer -> observer.onRemoved(shard));
     }
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */

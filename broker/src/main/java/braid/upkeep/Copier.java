@@ -1,6 +1,5 @@
 package braid.upkeep;
 
-import braid.shard.CopyPace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.Copies;
@@ -11,6 +10,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.shard.CopyPace;
 import braid.shard.Shard;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;

@@ -1,8 +1,5 @@
 package braid.client;
 
-import braid.protocol.TableProtocol.KeptTables;
-import braid.protocol.TableProtocol.ListKeptTables;
-import braid.protocol.TableProtocol.SetKeeping;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -47,11 +44,14 @@ import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.TableProtocol.ChangeRetention;
 import braid.protocol.TableProtocol.DropTable;
+import braid.protocol.TableProtocol.KeptTables;
+import braid.protocol.TableProtocol.ListKeptTables;
 import braid.protocol.TableProtocol.PreviewDrop;
 import braid.protocol.TableProtocol.PreviewRetention;
 import braid.protocol.TableProtocol.ReadRetentions;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.Retentions;
+import braid.protocol.TableProtocol.SetKeeping;
 import braid.protocol.TableProtocol.TableDrop;
 import braid.wire.Message;
 import java.time.Duration;

@@ -18,7 +18,7 @@ public final class Batch implements Iterable<Change> {
     private final long epoch;
     private final Position after;
     private final Page page;
-private final boolean endsSnapshot;
+    private final boolean endsSnapshot;
     private boolean handOffSeen;
 
     /** Only grows: the group forgets a skip that it has passed, and the worker may still go through this batch again. */
@@ -30,7 +30,7 @@ private final boolean endsSnapshot;
         this.epoch = epoch;
         this.after = after;
         this.page = page;
-this.endsSnapshot = endsSnapshot;
+        this.endsSnapshot = endsSnapshot;
     }
 
     /** Returns the stream's number, or for other readers what {@link braid.model.View#stream()} describes. */

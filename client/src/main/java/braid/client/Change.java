@@ -35,11 +35,11 @@ public record Change(
     }
 
     /** Returns whether this is a row of a snapshot. Its stamp and its time are then the snapshot's. */
-public boolean isInSnapshot() {
-return cursor.isInSnapshot();
-}
+    public boolean isInSnapshot() {
+        return cursor.isInSnapshot();
+    }
 
-public String keyText() {
+    public String keyText() {
         return key.text();
     }
 

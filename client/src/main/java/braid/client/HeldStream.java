@@ -92,7 +92,9 @@ final class HeldStream {
     }
 
     boolean isDeliveredThrough(long stamp) {
-        return delivered != null && !delivered.isInSnapshot() && delivered.position().completeStamp() >= stamp;
+        return delivered != null
+                && !delivered.isInSnapshot()
+                && delivered.position().completeStamp() >= stamp;
     }
 
     /** Returns how far it is done, if that covers a change which the checkpoint does not. */

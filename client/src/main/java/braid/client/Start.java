@@ -1,12 +1,12 @@
 package braid.client;
 
-import braid.model.ErrorCode;
-import braid.link.Futures;
 import static braid.protocol.Arguments.require;
 
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.Cursor;
 import braid.model.Dates;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -108,10 +108,10 @@ public final class Start {
     }
 
     boolean isSnapshot() {
-return edge == Edge.SNAPSHOT;
-}
+        return edge == Edge.SNAPSHOT;
+    }
 
-boolean isEdge() {
+    boolean isEdge() {
         return edge == Edge.EARLIEST || edge == Edge.LATEST;
     }
 
@@ -121,7 +121,9 @@ boolean isEdge() {
     }
 
     Start forAllStreams() {
-        require(cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest, snapshot or a time.");
+        require(
+                cursors.isEmpty(),
+                "A group starts at one point for all its streams: earliest, latest, snapshot or a time.");
         return this;
     }
 
@@ -159,11 +161,14 @@ boolean isEdge() {
         }
         return tickets.get()
                 .thenCompose(ticket -> isSnapshot() && ticket.mayBeOfALostGroup()
- ? Futures.refused(ErrorCode.CONFLICT, "A restore or a recovery may have lost this group, and a new snapshot would not show the keys that were deleted since. Empty its copy, then see 'braid group accept-new'.")
- : locate(described, List.of(), false, clock, locator)
-                        .thenApply(now -> !ticket.mayBeOfALostGroup()
-                                ? now
-                                : new Located(Math.min(asOf(ticket.lostAfter()), now.stamp()), now.recoveries())));
+                        ? Futures.refused(
+                                ErrorCode.CONFLICT,
+                                "A restore or a recovery may have lost this group, and a new snapshot would not show the keys that were deleted since. Empty its copy, then see 'braid group accept-new'.")
+                        : locate(described, List.of(), false, clock, locator)
+                                .thenApply(now -> !ticket.mayBeOfALostGroup()
+                                        ? now
+                                        : new Located(
+                                                Math.min(asOf(ticket.lostAfter()), now.stamp()), now.recoveries())));
     }
 
     /** Returns whether this is a time that lies after another. */

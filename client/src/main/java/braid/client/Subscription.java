@@ -127,7 +127,7 @@ final class Subscription {
             }
         }
         // A new group's snapshot is taken after its worker has found where "now" is.
-if (position.completeStamp() >= intake.lastStamp && !lineage.isInSnapshot()) {
+        if (position.completeStamp() >= intake.lastStamp && !lineage.isInSnapshot()) {
             stop();
             intake.onStreamComplete();
         }
@@ -167,10 +167,16 @@ if (position.completeStamp() >= intake.lastStamp && !lineage.isInSnapshot()) {
 
     private void deliver(Page page) {
         Position before = position;
-boolean wasInSnapshot = lineage.isInSnapshot();
+        boolean wasInSnapshot = lineage.isInSnapshot();
         lineage = page.lineageFor(before, lineage);
         position = page.to();
-        slot.add(new Batch(intake.scan, stream(), epoch, before, page.changes() == 0 ? page.with(lineage) : page, wasInSnapshot && !lineage.isInSnapshot()));
+        slot.add(new Batch(
+                intake.scan,
+                stream(),
+                epoch,
+                before,
+                page.changes() == 0 ? page.with(lineage) : page,
+                wasInSnapshot && !lineage.isInSnapshot()));
         if (page.handOff() != null) {
             // This one waits behind the hand-off, and gives the cursor that has passed it.
             lineage = page.past(lineage);

@@ -68,7 +68,7 @@ final class Definitions {
         ids.start(shards);
         new TopicRules(context, catalog, editor).start();
         new TableEditor(context, editor, this::remove).start();
-KeepingEditor.start(context.dispatcher(), catalog, editor);
+        KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
                         ListFeeds.class,

@@ -11,7 +11,6 @@ import braid.model.Feed;
 import braid.protocol.TableProtocol.KeptTables;
 import braid.protocol.TableProtocol.ListKeptTables;
 import braid.protocol.TableProtocol.SetKeeping;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Records which tables keep their latest values. The shards' leaders follow the catalog by themselves. */
@@ -34,8 +33,6 @@ final class KeepingEditor {
                         draft -> set(draft, request, catalog)));
     }
 
-
-
     private static boolean isKept(@Nullable Feed own, Catalog catalog) {
         return own != null && Keeping.of(catalog, own.id()).latest();
     }
@@ -54,12 +51,7 @@ final class KeepingEditor {
             draft.put(
                     Keeping.KIND,
                     own.id(),
-                    new Keeping(
-                            own.id(),
-                            true,
-                            ticket,
-                            before.discarded(),
-                            request.complete() ? ticket : 0));
+                    new Keeping(own.id(), true, ticket, before.discarded(), request.complete() ? ticket : 0));
         }
     }
 }

@@ -1,12 +1,12 @@
 package braid.control;
 
-import braid.compaction.TableValues;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
+import braid.compaction.TableValues;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Arrived;
 import braid.metadata.ControlProtocol.CaughtUp;
@@ -117,7 +117,7 @@ final class ReplicaReconciler {
             var unused = TableValues.requireAllOn(node, requireNonNull(shards.get(holding.shard())), context.peers())
                     .thenCompose(whole -> context.leaders().callOnce(report));
         }
-}
+    }
 
     private boolean isOutOfPlace(ReplicaStatus replica) {
         Holding holding = catalog.holding(replica.shard());

@@ -1,8 +1,8 @@
 package braid.control;
 
-import braid.catalog.Keeping;
 import braid.catalog.Catalog;
 import braid.catalog.DroppedTables;
+import braid.catalog.Keeping;
 import braid.catalog.RetentionRules;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -143,9 +143,9 @@ final class TableEditor {
             requireUnused(table);
             removeFeed.accept(draft, table);
             removeRetention(draft, table);
-if (catalog.get(Keeping.KIND, table.id()) != null) {
-draft.remove(Keeping.KIND, table.id());
-}
+            if (catalog.get(Keeping.KIND, table.id()) != null) {
+                draft.remove(Keeping.KIND, table.id());
+            }
             draft.put(
                     DroppedTables.KIND,
                     "",

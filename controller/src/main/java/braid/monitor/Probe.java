@@ -1,10 +1,10 @@
 package braid.monitor;
 
-import braid.compaction.CompactionProtocol.ValueTroubles;
-import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.RetentionRules;
+import braid.compaction.CompactionProtocol.ListValueTroubles;
+import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.group.GroupProbe;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
@@ -138,7 +138,10 @@ final class Probe {
                 tallies.tables(),
                 tallies.feeds(),
                 List.of(),
-                false, false, false, List.of());
+                false,
+                false,
+                false,
+                List.of());
     }
 
     private Seen health(long free, ValueTroubles valueTroubles) {
@@ -165,10 +168,7 @@ final class Probe {
                         .sum(),
                 isCalm(),
                 describe(led()),
-                all.stream()
-                        .filter(shards::hasDamage)
-                        .map(Shard::id)
-                        .toList(),
+                all.stream().filter(shards::hasDamage).map(Shard::id).toList(),
                 groups,
                 crowded,
                 List.of(),
@@ -178,7 +178,8 @@ final class Probe {
                 context.counters()
                         .rollbackSigns()
                         .isUnexplained(catalog.recoveries().size()),
-                context.counters().waitingProducers().anyLately(), valueTroubles.all());
+                context.counters().waitingProducers().anyLately(),
+                valueTroubles.all());
     }
 
     private boolean isCalm() {

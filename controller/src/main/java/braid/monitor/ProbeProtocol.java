@@ -48,7 +48,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Use> heaviest,
             boolean droppedProducers,
             boolean rolledBack,
-            boolean waitingProducers, List<ValueTrouble> valueTroubles)
+            boolean waitingProducers,
+            List<ValueTrouble> valueTroubles)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */

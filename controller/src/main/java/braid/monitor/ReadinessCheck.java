@@ -99,7 +99,8 @@ final class ReadinessCheck {
             return completedFuture(HELD);
         }
         // An only copy has no repair to wait for.
-        if ((!shard.logs().history().isWhole() || shards.hasDamage(shard)) && replica.members().voters().size() > 1) {
+        if ((!shard.logs().history().isWhole() || shards.hasDamage(shard))
+                && replica.members().voters().size() > 1) {
             return completedFuture(LACKS_HISTORY);
         }
         if (replica.leader() == context.self()) {

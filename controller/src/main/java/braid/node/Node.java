@@ -1,9 +1,9 @@
 package braid.node;
 
-import braid.compaction.Compaction;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
+import braid.compaction.Compaction;
 import braid.config.NodeConfig;
 import braid.control.Control;
 import braid.fanout.Subscriptions;
@@ -117,7 +117,7 @@ public final class Node {
                 .start();
         RelayAssigner.start(context, router);
         upkeep.start(shards);
-Compaction.start(context, shards);
+        Compaction.start(context, shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);

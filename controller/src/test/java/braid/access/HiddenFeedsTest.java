@@ -317,7 +317,7 @@ final class HiddenFeedsTest {
                         "WhoAmI",
                         // It needs a right for each table that it names, and this one names none.
                         "ListKeptTables",
-"ReadRetentions",
+                        "ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",
                         "ListFeeds",
@@ -483,8 +483,8 @@ final class HiddenFeedsTest {
         assertThat(isForbidden(reader.previewDropTable("wages"))).isTrue();
         assertThat(isForbidden(reader.dropTable(drop))).isTrue();
         assertThat(isForbidden(reader.retentionsOf(List.of("orders")))).isTrue();
-assertThat(isForbidden(reader.tablesKeepingLatest(List.of("orders")))).isTrue();
-assertThat(isForbidden(reader.keepLatest("wages"))).isTrue();
+        assertThat(isForbidden(reader.tablesKeepingLatest(List.of("orders")))).isTrue();
+        assertThat(isForbidden(reader.keepLatest("wages"))).isTrue();
         assertThat(world.await(reader.retentionsOf(List.of("wages")))).containsExactly(TableRetention.DEFAULT);
     }
 }

@@ -36,8 +36,8 @@ public enum HeapShare {
     HISTORY_READ_AHEAD(8, 256),
     /** Files' headers and summaries. */
     HISTORY_INDEXES(16, 128),
-/** Each of these: the changes that are being compacted, the keys that workers compare, and the places of snapshots' readers. */
-LATEST_VALUES(16, 256),
+    /** Each of these: the changes that are being compacted, the keys that workers compare, and the places of snapshots' readers. */
+    LATEST_VALUES(16, 256),
 
     INTAKE(32, 256),
     PINNED_INTAKES(32, 256),

@@ -33,8 +33,8 @@ public record Cursor(
     /** Added to the stored start of a cursor that follows moves and has no epoch. It comes after all that decides the order. */
     private static final long FOLLOWS_MOVES = Long.MIN_VALUE;
 
-/** The stored start of a cursor within a snapshot, whose stamp follows from the position. */
-private static final long IN_SNAPSHOT = Long.MAX_VALUE;
+    /** The stored start of a cursor within a snapshot, whose stamp follows from the position. */
+    private static final long IN_SNAPSHOT = Long.MAX_VALUE;
 
     private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
     private static final String SORTED = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
@@ -145,7 +145,8 @@ private static final long IN_SNAPSHOT = Long.MAX_VALUE;
         int epoch = bytes.length == SHORT_BYTES ? Lineage.UNKNOWN_EPOCH : (int) in.readFixed(4);
         long start = bytes.length == SHORT_BYTES ? Stamps.NONE : in.readFixed(8);
         long earliestAt = start & ~FOLLOWS_MOVES;
-Lineage lineage = new Lineage(recoveries, epoch, earliestAt == IN_SNAPSHOT ? -(position.completeStamp() + 1) : earliestAt);
+        Lineage lineage = new Lineage(
+                recoveries, epoch, earliestAt == IN_SNAPSHOT ? -(position.completeStamp() + 1) : earliestAt);
         boolean isMarked = (start & FOLLOWS_MOVES) != 0;
         boolean firstLayout = stream >= FIRST_LAYOUT;
         if ((int) in.readFixed(4) != new Bytes(bytes, 0, bytes.length - 4).checksum()) {

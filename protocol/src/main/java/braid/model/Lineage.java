@@ -69,7 +69,8 @@ public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
     public boolean allows(Position position) {
         return !isInSnapshot()
                 || (snapshotStamp() > 1
-                        && (position.stamp() == snapshotStamp() || position.equals(Position.passed(snapshotStamp() - 1))));
+                        && (position.stamp() == snapshotStamp()
+                                || position.equals(Position.passed(snapshotStamp() - 1))));
     }
 
     public boolean hasEpoch() {

@@ -202,11 +202,11 @@ public record Piece(
     }
 
     /** Does the same for a piece that is only sent. */
-public Piece compressedForSending() {
-return isCompressed() ? this : compressedWith(Codec.LZ4);
-}
+    public Piece compressedForSending() {
+        return isCompressed() ? this : compressedWith(Codec.LZ4);
+    }
 
-/** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */
+    /** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */
     public ByteReader open(byte[] buffer, int offset) {
         Codec codec = isCompressed() ? Codec.of(packing - 1) : Codec.PLAIN;
         if (codec == Codec.PLAIN) {

@@ -186,7 +186,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         ROLLED_BACK,
         GROUPS_IN_DOUBT,
         TABLE_DROPPED,
-SNAPSHOT_INCOMPLETE,
-COMPACTION_STALLED
-}
+        SNAPSHOT_INCOMPLETE,
+        COMPACTION_STALLED
+    }
 }

@@ -139,7 +139,11 @@ final class Following {
         if (leader == Raft.NO_LEADER) {
             return;
         }
-        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex && isRemembered() && self.environment.hasNamedFiles()) {
+        if (!self.isTrusted()
+                && trustIndex != 0
+                && saved() >= trustIndex
+                && isRemembered()
+                && self.environment.hasNamedFiles()) {
             self.becomeTrusted();
             self.ceaseToBeCopied();
             ackDue = true;

@@ -64,7 +64,7 @@ final class HostedReplica implements Replica {
     private final ApplyDelay laziness;
     private boolean awaited;
     private @Nullable Fetch fetchDue;
-private @Nullable CompletableFuture<?> namedFiles;
+    private @Nullable CompletableFuture<?> namedFiles;
     /** From the start of a fetch until the state machine has the checkpoint. */
     private boolean installing;
 
@@ -461,7 +461,7 @@ private @Nullable CompletableFuture<?> namedFiles;
     }
 
     /** Returns whether they are here. A copy that has failed is begun anew. */
-private boolean fetchNamedFiles() {
+    private boolean fetchNamedFiles() {
         if (isInstalling()) {
             return false;
         }
@@ -535,11 +535,11 @@ private boolean fetchNamedFiles() {
         }
 
         @Override
-public boolean hasNamedFiles() {
-return fetchNamedFiles();
-}
+        public boolean hasNamedFiles() {
+            return fetchNamedFiles();
+        }
 
-@Override
+        @Override
         public void wake() {
             touch();
         }

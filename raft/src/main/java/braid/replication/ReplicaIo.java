@@ -31,7 +31,7 @@ final class ReplicaIo implements Environment {
 
         long coldStartAfter();
 
-boolean hasNamedFiles();
+        boolean hasNamedFiles();
 
         void wake();
     }
@@ -145,10 +145,10 @@ boolean hasNamedFiles();
         owner.fetch(checkpoint, fromNode);
     }
 
-@Override
-public boolean hasNamedFiles() {
-return owner.hasNamedFiles();
-}
+    @Override
+    public boolean hasNamedFiles() {
+        return owner.hasNamedFiles();
+    }
 
     @Override
     public int termIdAt(long stamp) {

@@ -44,7 +44,7 @@ public final class Archive {
     private final Set<Sealer> waitingForRoom = new HashSet<>();
     private final Map<Integer, WatchedWorker> writeLanes = new HashMap<>();
     private final Map<Integer, ReadLane> readLanes = new HashMap<>();
-private final Map<String, WatchedWorker> otherLanes = new HashMap<>();
+    private final Map<String, WatchedWorker> otherLanes = new HashMap<>();
     private int waitingReads;
     private long editions;
     private long bytesRewritten;
@@ -108,7 +108,8 @@ private final Map<String, WatchedWorker> otherLanes = new HashMap<>();
     }
 
     public boolean areWritesHung() {
-        return writeLanes.values().stream().anyMatch(WatchedWorker::isHung) || otherLanes.values().stream().anyMatch(WatchedWorker::isHung);
+        return writeLanes.values().stream().anyMatch(WatchedWorker::isHung)
+                || otherLanes.values().stream().anyMatch(WatchedWorker::isHung);
     }
 
     public boolean areReadsHung() {

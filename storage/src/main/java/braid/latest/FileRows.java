@@ -130,7 +130,7 @@ final class FileRows extends Rows {
     }
 
     private byte[] expand(Part part, long at, byte[] buffer) {
-        
+
         byte[] into = buffer.length >= part.rawLength ? buffer : new byte[part.rawLength + part.rawLength / 8];
         part.codec.expand(pages.read(at, part.length), into, 0, part.rawLength);
         return into;

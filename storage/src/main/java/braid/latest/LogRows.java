@@ -49,7 +49,7 @@ final class LogRows extends Rows {
     private static List<Run> byPartition(List<Piece> pieces) {
         Long2ObjectHashMap<List<Run>> ofPartition = new Long2ObjectHashMap<>();
         for (Piece piece : pieces) {
-            
+
             for (Run run : Piece.runsOf(List.of(piece))) {
                 ofPartition
                         .computeIfAbsent(run.partition(), (long first) -> new ArrayList<>(2))

@@ -3,10 +3,8 @@ package braid.latest;
 import braid.host.Disk;
 import braid.model.PartitionIds;
 import braid.model.Piece;
-import braid.model.Position;
 import braid.model.Stamps;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +17,8 @@ public final class Rewrite {
     private final ResolvedRows rows;
     private final SnapshotPoints points;
     private final boolean isOldest;
-    
+
     private final ValueFileWriter writer;
-    
 
     /**
      * What a rewrite is to make.
@@ -30,11 +27,11 @@ public final class Rewrite {
      */
     public record Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest) {}
 
-private Rewrite(List<Rows.Source> sources, Target target, KeyTable table) {
+    private Rewrite(List<Rows.Source> sources, Target target, KeyTable table) {
         this.rows = new ResolvedRows(sources, table, 0, 0, PartitionIds.END);
         this.points = target.points;
         this.isOldest = target.isOldest;
-        
+
         this.writer = new ValueFileWriter(target.disk, target.name);
     }
 
@@ -54,9 +51,9 @@ private Rewrite(List<Rows.Source> sources, Target target, KeyTable table) {
             Rows row = rows.row();
             long until = rows.until();
             if (isNeeded(row, until)) {
-writer.add(row, until);
-}
-bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
+                writer.add(row, until);
+            }
+            bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
         }
         return rows.hasRow();
     }
@@ -65,10 +62,6 @@ bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
     public @Nullable ValueFile finish() throws IOException {
         return writer.finish();
     }
-
-
-
-
 
     /**
      * A delete stays for as long as an earlier value of its key may, even if the key has been written again. Its {@linkplain

@@ -1,6 +1,5 @@
 package braid.latest;
 
-import java.util.function.LongSupplier;
 import braid.host.Disk;
 import braid.model.Piece;
 import braid.model.Position;
@@ -10,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,9 @@ public final class SnapshotScan {
      *
      * @param prefixes if not empty, only keys that start with one of these are wanted
      */
-public record Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {}
+    public record Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {}
 
-/**
+    /**
      * Some rows, which all have the query's stamp.
      *
      * @param reached where the next read begins, or null if nothing is left
@@ -69,10 +69,7 @@ public record Query(List<ValueFile> files, Position after, long endPartition, Li
             Rows row = rows.row();
             partition = row.partition;
             sequence = row.sequence;
-            if (point < rows.until()
-                    && row.stamp <= point
-                    && !row.isDelete
-                    && hasPrefix(row, prefixes)) {
+            if (point < rows.until() && row.stamp <= point && !row.isDelete && hasPrefix(row, prefixes)) {
                 int start = body.size();
                 row.writeKey(body);
                 row.writeSections(body);
@@ -87,8 +84,6 @@ public record Query(List<ValueFile> files, Position after, long endPartition, Li
         pause(new Query(query.files, reached, query.endPartition, query.prefixes), rows);
         return new Found(pieces, reached);
     }
-
-
 
     private List<Piece> piecesOf(Piece.Builder piece) {
         return body.size() == 0 ? List.of() : List.of(piece.build(body.view()).compressedForSending());

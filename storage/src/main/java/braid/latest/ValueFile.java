@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexAt where its blocks end
  * @param firstDelete the lowest stamp of a delete in it, or {@link Long#MAX_VALUE}
  */
-public record ValueFile(
-        Name name, long length, long indexAt, long rows, long firstDelete) {
+public record ValueFile(Name name, long length, long indexAt, long rows, long firstDelete) {
     /**
      * What a file is called.
      *

@@ -45,7 +45,7 @@ final class ValueFileWriter {
     private long written;
     private long rows;
     private long firstDelete = Long.MAX_VALUE;
-    
+
     private long partition;
     private long sequence;
     private long stamp;
@@ -72,7 +72,7 @@ final class ValueFileWriter {
         stamp = row.stamp;
         rows++;
         firstDelete = row.isDelete ? Math.min(firstDelete, stamp) : firstDelete;
-if (keys.size() + sections.size() >= BLOCK_BYTES) {
+        if (keys.size() + sections.size() >= BLOCK_BYTES) {
             endBlock();
         }
     }
@@ -131,7 +131,7 @@ if (keys.size() + sections.size() >= BLOCK_BYTES) {
     }
 
     private Bytes compressAndDescribe(ByteWriter part) {
-        
+
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());
         unwritten.writeFixed(small.bytes().length(), Integer.BYTES);

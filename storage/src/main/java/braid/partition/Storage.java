@@ -1,11 +1,11 @@
 package braid.partition;
 
-import braid.host.Disk;
-import braid.host.Worker;
 import braid.history.Archive;
 import braid.history.Manifest;
 import braid.history.RunningClock;
+import braid.host.Disk;
 import braid.host.Host;
+import braid.host.Worker;
 import braid.model.Dates;
 import braid.readiness.Visits;
 import braid.wire.Bytes;

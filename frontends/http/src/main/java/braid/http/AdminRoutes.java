@@ -1,6 +1,5 @@
 package braid.http;
 
-import braid.json.Keep;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -12,6 +11,7 @@ import braid.client.SeekOptions;
 import braid.client.SkipOptions;
 import braid.json.Declarations;
 import braid.json.FeedView;
+import braid.json.Keep;
 import braid.json.ReshapedView;
 import braid.json.RetentionChoice;
 import braid.json.SeekView;
@@ -78,8 +78,11 @@ final class AdminRoutes {
                 "partition_by",
                 "streams",
                 "partitioner",
-                "unaligned", "keep", "retention", "retention_size");
-Keep keep = body.optionalText("keep").map(Keep::parse).orElse(Keep.CHANGES);
+                "unaligned",
+                "keep",
+                "retention",
+                "retention_size");
+        Keep keep = body.optionalText("keep").map(Keep::parse).orElse(Keep.CHANGES);
         TableRetention retention = retention(body).forNewTable();
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
         Partitioner partitioner =
@@ -91,7 +94,10 @@ Keep keep = body.optionalText("keep").map(Keep::parse).orElse(Keep.CHANGES);
                 partitionBy,
                 streams(body),
                 partitioner);
-        exchange.reply(CREATED, table.thenCompose(own -> keep.applyToNew(admin(exchange), own)).thenApply(own -> TableView.of(own, retention, keep)));
+        exchange.reply(
+                CREATED,
+                table.thenCompose(own -> keep.applyToNew(admin(exchange), own))
+                        .thenApply(own -> TableView.of(own, retention, keep)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {
@@ -103,7 +109,9 @@ Keep keep = body.optionalText("keep").map(Keep::parse).orElse(Keep.CHANGES);
         TableChangeView.Asked asked = new TableChangeView.Asked(
                 exchange.name(),
                 retention(body),
-                body.optionalText("partitioner").map(Partitioner::parse).orElse(null),body.optionalText("keep").map(Keep::parse).orElse(null), body.flag("complete"),
+                body.optionalText("partitioner").map(Partitioner::parse).orElse(null),
+                body.optionalText("keep").map(Keep::parse).orElse(null),
+                body.flag("complete"),
                 body.flag("force"));
         exchange.reply(OK, TableChangeView.run(exchange.client(), admin(exchange), asked));
     }

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 record ReadPosition(
         Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor, boolean endsSnapshot) {
-ReadPosition(Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
-this(cursor, handOff, waitingFor, false);
-}
+    ReadPosition(Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
+        this(cursor, handOff, waitingFor, false);
+    }
 
     @JsonInclude(NON_NULL)
     record View(
@@ -31,7 +31,9 @@ this(cursor, handOff, waitingFor, false);
             String completeThrough,
             boolean finished,
             @Nullable HandOffView handOff,
-            @Nullable String trimmedThrough, @JsonInclude(NON_DEFAULT) boolean snapshot, @JsonInclude(NON_DEFAULT) boolean snapshotComplete) {}
+            @Nullable String trimmedThrough,
+            @JsonInclude(NON_DEFAULT) boolean snapshot,
+            @JsonInclude(NON_DEFAULT) boolean snapshotComplete) {}
 
     @JsonInclude(NON_NULL)
     record HandOffView(
@@ -52,7 +54,14 @@ this(cursor, handOff, waitingFor, false);
         long whole = Stamps.ofMillis(Stamps.toMillis(Math.max(complete, complete + 1))) - 1;
         String time = ChangeWriter.time(
                 Instant.ofEpochMilli(Stamps.toMillis(Math.max(Stamps.NONE, whole)) - dates.leadAt(complete)));
-        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff), trimmedThrough, cursor.isInSnapshot(), endsSnapshot);
+        return new View(
+                cursor.toString(),
+                time,
+                finished,
+                handOff == null ? null : viewOf(handOff),
+                trimmedThrough,
+                cursor.isInSnapshot(),
+                endsSnapshot);
     }
 
     private HandOffView viewOf(HandOff at) {

@@ -283,10 +283,10 @@ final class ResponsePump {
             onHandOff(from.cursor(), handOff);
             return false;
         }
-if (from.endsSnapshot()) {
-onSnapshotComplete(from);
-return false;
-}
+        if (from.endsSnapshot()) {
+            onSnapshotComplete(from);
+            return false;
+        }
         places.put(
                 from.stream(), ReadPosition.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {

@@ -71,7 +71,8 @@ final class WorkerRequest {
     private record PageEnding(
             Commit commit,
             boolean finished,
-            @JsonInclude(NON_NULL) @Nullable String trimmedThrough, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> snapshotsComplete) {}
+            @JsonInclude(NON_NULL) @Nullable String trimmedThrough,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> snapshotsComplete) {}
 
     record Joined(
             String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
@@ -414,9 +415,13 @@ final class WorkerRequest {
                     .map(ReadPosition::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            List<Integer> atMarks = places.stream().filter(ReadPosition::endsSnapshot).map(place -> place.cursor().stream()).toList();
-((Answer.Page) answer)
-                    .endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough(), atMarks));
+            List<Integer> atMarks = places.stream()
+                    .filter(ReadPosition::endsSnapshot)
+                    .map(place -> place.cursor().stream())
+                    .toList();
+            ((Answer.Page) answer)
+                    .endWith(new PageEnding(
+                            new Commit(id.toString(), streams), finished, exchange.trimmedThrough(), atMarks));
         }
     }
 }

@@ -32,8 +32,8 @@ public final class ChangeParser {
     private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64");
 
     /** What a reader is told besides. A write checks the table, and ignores the rest unless it is of a Kafka record. */
-    private static final List<String> PRINTED_FIELDS =
-            List.of("table", "partition", "sequence", "stream", "time", "timestamp", "snapshot", "cursor", Salvaged.FIELD);
+    private static final List<String> PRINTED_FIELDS = List.of(
+            "table", "partition", "sequence", "stream", "time", "timestamp", "snapshot", "cursor", Salvaged.FIELD);
 
     /** A value is saved as it is written, also if a name repeats in it. */
     private static final JsonFactory FACTORY = Json.FACTORY

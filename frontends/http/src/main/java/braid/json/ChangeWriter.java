@@ -83,9 +83,9 @@ public final class ChangeWriter {
             json.writeNumberField("timestamp", bytes.timestamp());
         }
         if (change.isInSnapshot()) {
-json.writeBooleanField("snapshot", true);
-}
-field(CURSOR).writeRawUTF8String(cursor.getBytes(ISO_8859_1), 0, cursor.length()); // It has nothing to escape.
+            json.writeBooleanField("snapshot", true);
+        }
+        field(CURSOR).writeRawUTF8String(cursor.getBytes(ISO_8859_1), 0, cursor.length()); // It has nothing to escape.
         json.writeEndObject();
     }
 

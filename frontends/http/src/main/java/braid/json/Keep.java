@@ -28,7 +28,9 @@ public enum Keep {
 
     /** Has a table that was just created keep this. */
     public CompletableFuture<Feed> applyToNew(Admin admin, Feed own) {
-        return this == LATEST ? admin.keepLatest(own.name()).thenApply(done -> own) : CompletableFuture.completedFuture(own);
+        return this == LATEST
+                ? admin.keepLatest(own.name()).thenApply(done -> own)
+                : CompletableFuture.completedFuture(own);
     }
 
     CompletableFuture<Void> applyTo(Admin admin, String table, boolean complete) {

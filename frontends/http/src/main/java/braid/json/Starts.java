@@ -24,8 +24,8 @@ public final class Starts {
             return Optional.of(Start.earliest());
         } else if (text.equals("latest")) {
             return Optional.of(Start.latest());
-} else if (text.equals("snapshot")) {
-return Optional.of(Start.snapshot());
+        } else if (text.equals("snapshot")) {
+            return Optional.of(Start.snapshot());
         } else if (text.matches("\\d.{0,39}")) {
             return Optional.of(Times.moment(text, Start::at, Start::ago));
         }

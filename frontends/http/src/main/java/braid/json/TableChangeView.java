@@ -27,14 +27,21 @@ public record TableChangeView(
             String table,
             RetentionChoice retention,
             @Nullable Partitioner partitioner,
-            @Nullable Keep keep, boolean complete, boolean force) {}
+            @Nullable Keep keep,
+            boolean complete,
+            boolean force) {}
 
     public static CompletableFuture<TableChangeView> run(BraidClient client, Admin admin, Asked asked) {
         Arguments.require(
                 asked.partitioner != null || asked.keep != null || !asked.retention.isEmpty(),
-"Give a retention, a retention size, what to keep or a partitioner.");
-Arguments.require(!asked.complete || asked.keep == Keep.LATEST, "Only a table that keeps its latest values can be declared complete.");
-Arguments.require(asked.keep != Keep.CHANGES || asked.force, "That would delete for good all values of table '%s' that are past retention. Force it if you are sure.", asked.table);
+                "Give a retention, a retention size, what to keep or a partitioner.");
+        Arguments.require(
+                !asked.complete || asked.keep == Keep.LATEST,
+                "Only a table that keeps its latest values can be declared complete.");
+        Arguments.require(
+                asked.keep != Keep.CHANGES || asked.force,
+                "That would delete for good all values of table '%s' that are past retention. Force it if you are sure.",
+                asked.table);
         CompletableFuture<@Nullable RetentionChange> previewed = asked.retention.isEmpty()
                 ? completedFuture(null)
                 : admin.previewRetention(asked.table, asked.retention.millis(), asked.retention.bytes())
@@ -59,10 +66,11 @@ Arguments.require(asked.keep != Keep.CHANGES || asked.force, "That would delete 
         CompletableFuture<Feed> own = asked.partitioner == null
                 ? client.describe(asked.table)
                 : admin.setPartitioner(asked.table, asked.partitioner);
-Keep keep = asked.keep;
-if (keep != null) {
-own = own.thenCompose(feed -> keep.applyTo(admin, asked.table, asked.complete).thenApply(done -> feed));
-}
+        Keep keep = asked.keep;
+        if (keep != null) {
+            own = own.thenCompose(
+                    feed -> keep.applyTo(admin, asked.table, asked.complete).thenApply(done -> feed));
+        }
         return look(
                 change == null
                         ? own

@@ -1,6 +1,5 @@
 package braid.json;
 
-import java.util.Set;
 import braid.client.Admin;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -9,6 +8,7 @@ import braid.model.Partitioner;
 import braid.model.Table;
 import braid.model.TableRetention;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -21,7 +21,8 @@ public record TableView(
         String partitioner,
         boolean kafkaTopic,
         String retention,
-        String retentionSize, String keep) {
+        String retentionSize,
+        String keep) {
     /** How a table is partitioned unless a prefix is named. */
     public static final String BY_KEY = "key";
 
@@ -49,8 +50,15 @@ public record TableView(
     public static CompletableFuture<List<TableView>> ofTablesAmong(List<Feed> feeds, Admin admin) {
         List<Feed> tables = feeds.stream().filter(Feed::isTable).toList();
         List<String> names = tables.stream().map(Feed::name).toList();
-return admin.retentionsOf(names).thenCombine(admin.tablesKeepingLatest(names).thenApply(Set::copyOf), (retentions, kept) -> IntStream.range(0, tables.size())
-.mapToObj(at -> of(tables.get(at), retentions.get(at), kept.contains(names.get(at)) ? Keep.LATEST : Keep.CHANGES)).toList());
+        return admin.retentionsOf(names)
+                .thenCombine(
+                        admin.tablesKeepingLatest(names).thenApply(Set::copyOf),
+                        (retentions, kept) -> IntStream.range(0, tables.size())
+                                .mapToObj(at -> of(
+                                        tables.get(at),
+                                        retentions.get(at),
+                                        kept.contains(names.get(at)) ? Keep.LATEST : Keep.CHANGES))
+                                .toList());
     }
 
     public static CompletableFuture<TableView> lookUp(Feed own, Admin admin) {
@@ -68,7 +76,8 @@ return admin.retentionsOf(names).thenCombine(admin.tablesKeepingLatest(names).th
                 own.partitioner().word(),
                 own.hasTopic(),
                 retention.timeInWords(),
-                retention.sizeInWords(), keep.word());
+                retention.sizeInWords(),
+                keep.word());
     }
 
     /** Returns the delimiter that a value of {@link #partitionBy} stands for. */

@@ -77,7 +77,7 @@ final class SnapshotReadingTest extends FrontendFixture {
         curl.post("/v1/tables/" + table + "/set", "{\"keep\": \"changes\"}")
                 .isRefusal(400, ErrorCode.INVALID_ARGUMENT, "Force");
         curl.post("/v1/tables/none/set", "{\"keep\": \"latest\"}").isRefusal(404, ErrorCode.NOT_FOUND, "'none'");
-        }
+    }
 
     private void keepAndWrite() {
         assertThat(curl.post("/v1/tables/" + table + "/set", "{\"keep\": \"latest\"}")

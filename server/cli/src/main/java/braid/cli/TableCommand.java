@@ -1,7 +1,7 @@
 package braid.cli;
 
-import braid.json.Keep;
 import braid.client.BraidClient;
+import braid.json.Keep;
 import braid.json.TableChangeView;
 import braid.json.TableView;
 import braid.model.Feed;
@@ -28,7 +28,8 @@ import picocli.CommandLine.Parameters;
         })
 final class TableCommand {
     private static final String PARTITIONERS = "murmur2|crc32|fnv1a|any|auto";
-private static final String KEEP = "Only the changes within retention, or also each key's latest value for good, for --from snapshot.";
+    private static final String KEEP =
+            "Only the changes within retention, or also each key's latest value for good, for --from snapshot.";
 
     private static String text(List<TableView> tables) {
         return Output.table(
@@ -39,7 +40,8 @@ private static final String KEEP = "Only the changes within retention, or also e
                         "STREAMS",
                         "PARTITIONER",
                         "RETENTION",
-                        "RETENTION SIZE", "KEEPS"),
+                        "RETENTION SIZE",
+                        "KEEPS"),
                 tables.stream()
                         .map(table -> List.of(
                                 table.name(),
@@ -48,7 +50,8 @@ private static final String KEEP = "Only the changes within retention, or also e
                                 table.streams(),
                                 table.partitioner(),
                                 table.retention(),
-                                table.retentionSize(), table.keep()))
+                                table.retentionSize(),
+                                table.keep()))
                         .toList());
     }
 
@@ -92,8 +95,8 @@ private static final String KEEP = "Only the changes within retention, or also e
         @Mixin
         FeedCommand.Unaligned unaligned = new FeedCommand.Unaligned();
 
-@Option(names = "--keep", paramLabel = "changes|latest", description = KEEP + " Default: changes.")
-String keep = Keep.CHANGES.word();
+        @Option(names = "--keep", paramLabel = "changes|latest", description = KEEP + " Default: changes.")
+        String keep = Keep.CHANGES.word();
 
         @Mixin
         RetentionOptions retention = new RetentionOptions();
@@ -103,7 +106,7 @@ String keep = Keep.CHANGES.word();
             int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
             TableRetention kept = retention.choice().forNewTable();
             Keep values = Keep.parse(keep);
-Feed own = client.await(TableView.create(
+            Feed own = client.await(TableView.create(
                     unaligned.adminOf(client).keeping(kept),
                     name,
                     partitions == null ? byDefault : partitions,
@@ -128,7 +131,11 @@ Feed own = client.await(TableView.create(
                 "Change what a table keeps, or by which hash its Kafka producers must place keys.",
                 "A retention that keeps less is only previewed, unless you say --force."
             },
-            footer = {"  braid table set orders --keep latest", "  braid table set clicks --retention 1h --force", "  braid table set replies --partitioner any"})
+            footer = {
+                "  braid table set orders --keep latest",
+                "  braid table set clicks --retention 1h --force",
+                "  braid table set replies --partitioner any"
+            })
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "TABLE", description = "Its name.")
         String name = "";
@@ -148,7 +155,10 @@ Feed own = client.await(TableView.create(
         @Nullable
         String keep;
 
-        @Option(names = "--complete", description = "With --keep latest: every key has been written since the changes that retention has removed, so serve snapshots.")
+        @Option(
+                names = "--complete",
+                description =
+                        "With --keep latest: every key has been written since the changes that retention has removed, so serve snapshots.")
         boolean complete;
 
         @Option(names = "--force", description = "Do it though data is removed for good.")
@@ -157,7 +167,12 @@ Feed own = client.await(TableView.create(
         @Override
         void run(BraidClient client) {
             TableChangeView.Asked asked = new TableChangeView.Asked(
-                    name, retention.choice(), partitioner == null ? null : Partitioner.parse(partitioner), keep == null ? null : Keep.parse(keep), complete, force);
+                    name,
+                    retention.choice(),
+                    partitioner == null ? null : Partitioner.parse(partitioner),
+                    keep == null ? null : Keep.parse(keep),
+                    complete,
+                    force);
             TableChangeView change = client.await(TableChangeView.run(client, client.admin(), asked));
             String table = text(List.of(change.table()));
             output().print(

@@ -8,7 +8,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "drop",
-        description = {"Drop a table, with all its changes and latest values .", "It is only previewed, unless you say --force."},
+        description = {
+            "Drop a table, with all its changes and latest values .",
+            "It is only previewed, unless you say --force."
+        },
         footer = {"  braid table drop clicks", "  braid table drop clicks --force"})
 final class TableDropCommand extends ClientCommand {
     @Parameters(paramLabel = "TABLE", description = "Its name.")

@@ -43,7 +43,7 @@ import picocli.CommandLine.Parameters;
             "  braid tail orders",
             "  braid tail changes --from earliest --until-now --json",
             "  braid tail changes --from 15m --stream 3",
-"  braid tail orders --from snapshot",
+            "  braid tail orders --from snapshot",
             "  braid tail changes --group search --until-now",
             "  braid tail changes --group audit --join --from earliest"
         })
@@ -241,7 +241,9 @@ final class TailCommand extends ClientCommand {
             if (batch != null) {
                 Cursor printed = printer.print(batch);
                 if (batch.endsSnapshot()) {
-                    terminal().err().println((batch.stream() < 0 ? "The snapshot" : "The snapshot of stream " + batch.stream())
+                    terminal()
+                            .err()
+                            .println((batch.stream() < 0 ? "The snapshot" : "The snapshot of stream " + batch.stream())
                                     + " is complete. Later changes follow from " + printed + ".");
                 }
                 if (printer.isClosed() || !goesOn.test(batch, printed)) {

@@ -172,8 +172,14 @@ final class NativeSecurityTest extends SecuredFixture {
                 () -> checkout.writer().put("wages", "july", "doubled").join());
         checkout.writer().put("orders", "order-2", "placed").join();
         assertRefused(FORBIDDEN, "read right on 'orders'", () -> keysIn(checkout, "orders"));
-assertRefused(FORBIDDEN, "read right on 'orders'", () -> checkout.reader(ReadOptions.feed("orders").from(Start.snapshot())));
-assertRefused(FORBIDDEN, "admin right on 'orders'", () -> checkout.admin().discardLatest("orders").join());
+        assertRefused(
+                FORBIDDEN,
+                "read right on 'orders'",
+                () -> checkout.reader(ReadOptions.feed("orders").from(Start.snapshot())));
+        assertRefused(
+                FORBIDDEN,
+                "admin right on 'orders'",
+                () -> checkout.admin().discardLatest("orders").join());
         assertThat(keysIn(cluster.admin, "wages")).containsExactly("june");
     }
 

@@ -41,7 +41,6 @@ final class SnapshotGuideTest {
                 Thread.sleep(200);
                 earliest = shell.run("tail", "customers", "--until-now");
             } while (!earliest.succeeded().isEmpty());
-            
 
             assertThat(run(shell, steps.get(1))).containsExactlyInAnyOrder("ada  Turin", "bob  Paris");
             shell.run("put", "customers", "bob", "Lisbon").succeeded();

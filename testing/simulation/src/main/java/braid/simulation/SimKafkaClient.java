@@ -135,16 +135,18 @@ final class SimKafkaClient {
         SimpleRecord[] records = keys.stream()
                 .map(key -> new SimpleRecord(0, Bytes.utf8(key).copy(), new byte[1]))
                 .toArray(SimpleRecord[]::new);
-return producePlainly(address, topic, partition, records);
-}
+        return producePlainly(address, topic, partition, records);
+    }
 
-/** Sends node 0 a record without a key, as Debezium does for a TRUNCATE. */
-CompletableFuture<PartitionProduceResponse> produceWithoutKey(String topic) {
-return producePlainly(SimNode.kafkaAddressOf(0), topic, 0, new SimpleRecord(0, new byte[1]));
-}
+    /** Sends node 0 a record without a key, as Debezium does for a TRUNCATE. */
+    CompletableFuture<PartitionProduceResponse> produceWithoutKey(String topic) {
+        return producePlainly(SimNode.kafkaAddressOf(0), topic, 0, new SimpleRecord(0, new byte[1]));
+    }
 
-private CompletableFuture<PartitionProduceResponse> producePlainly(String address, String topic, int partition, SimpleRecord... records) {
-var data = new PartitionProduceData().setIndex(partition)
+    private CompletableFuture<PartitionProduceResponse> producePlainly(
+            String address, String topic, int partition, SimpleRecord... records) {
+        var data = new PartitionProduceData()
+                .setIndex(partition)
                 .setRecords(MemoryRecords.withRecords(Compression.NONE, records));
         var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(6_000);
         request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(data)));

@@ -92,7 +92,7 @@ public final class Simulation {
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
         SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
-Traffic traffic = new Traffic(cluster, tables, clients);
+        Traffic traffic = new Traffic(cluster, tables, clients);
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
         browsers.forEach(browser -> clients.add(browser.host));
         read(changes, IntStream.range(0, changes.streams()).boxed().toList()).open();
@@ -127,9 +127,9 @@ Traffic traffic = new Traffic(cluster, tables, clients);
         others.add(new KafkaReaders(cluster, topic, withTeams, clients, log));
         PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
         others.add(pinned);
-if (copies != null) {
-others.add(copies);
-}
+        if (copies != null) {
+            others.add(copies);
+        }
         if (shortLived != null) {
             others.add(shortLived);
             scatter(20, stormMicros, shortLived::writeSome);
@@ -178,9 +178,9 @@ others.add(copies);
         if (shortLived != null) {
             shortLived.verify();
         }
-if (copies != null) {
-copies.verify();
-}
+        if (copies != null) {
+            copies.verify();
+        }
         cluster.verify();
         return new Result(
                 world.fingerprint(),

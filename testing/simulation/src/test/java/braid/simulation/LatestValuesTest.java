@@ -18,7 +18,6 @@ import braid.latest.ValueFile;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
-import braid.model.Table;
 import braid.model.TableRetention;
 import braid.model.View;
 import braid.protocol.MonitorProtocol;
@@ -270,12 +269,6 @@ final class LatestValuesTest extends Story {
         assertThatThrownBy(this::snapshot).hasMessageContaining("would be incomplete");
     }
 
-
-
-
-
-
-
     @Test
     void aShardWhoseNewFilesAreLostGoesOnFromAReplicasEarlierOnes() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(100)), SMALL), 16, 1);
@@ -378,8 +371,8 @@ final class LatestValuesTest extends Story {
         pass(PAST_RETENTION);
         List<Change> rows = read(fromSnapshot());
 
-writeClicks();
-put("key0", "later");
+        writeClicks();
+        put("key0", "later");
         assertThat(snapshot()).isEqualTo(source);
 
         assertThat(read(ReadOptions.feed("changes")
@@ -400,12 +393,21 @@ put("key0", "later");
         }
 
         restore(copies, Duration.ZERO);
-        world.await(cluster.operator.admin().previewSettings(Duration.ofSeconds(RETENTION_SECONDS), 0L, null)
+        world.await(cluster.operator
+                .admin()
+                .previewSettings(Duration.ofSeconds(RETENTION_SECONDS), 0L, null)
                 .thenCompose(cluster.operator.admin()::changeSettings));
         writeClicks();
-        await(() -> requireNonNull(leaderOf(0).node().shards().get(0)).logs().history().trims().of(orders.id()) > start.position().stamp());
+        await(() -> requireNonNull(leaderOf(0).node().shards().get(0))
+                        .logs()
+                        .history()
+                        .trims()
+                        .of(orders.id())
+                > start.position().stamp());
 
-        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("changes").from(Start.after(start)).untilNow()));
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(ReadOptions.feed("changes").from(Start.after(start)).untilNow()));
         assertThat(snapshot()).isEqualTo(source);
     }
 
@@ -418,7 +420,8 @@ put("key0", "later");
 
         restore(copies, Duration.ZERO);
 
-        assertThatThrownBy(() -> world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot())))
+        assertThatThrownBy(
+                        () -> world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot())))
                 .hasMessageContaining("accept-new");
         world.await(cluster.operator.admin().acceptNewGroups());
         world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot()));
@@ -437,11 +440,12 @@ put("key0", "later");
         assertThat(node(0).host.disk().bytesWritten()).isEqualTo(written);
     }
 
-
-
     /** Has the shards trim a neighbour of {@code orders}. */
     private void writeClicks() {
-        world.await(cluster.operator.admin().keeping(TableRetention.of(Duration.ofMillis(500))).createTable("clicks", 16, "", 1));
+        world.await(cluster.operator
+                .admin()
+                .keeping(TableRetention.of(Duration.ofMillis(500)))
+                .createTable("clicks", 16, "", 1));
         for (int i = 0; i < 50; i++) {
             world.await(cluster.operator.writer().put("clicks", "key" + i, "click"));
             world.runFor(Duration.ofMillis(100));

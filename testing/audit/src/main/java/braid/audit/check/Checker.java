@@ -71,7 +71,7 @@ public final class Checker {
             case BAD_CURSOR -> Promise.BAD_CURSOR;
             case LIMITS -> Promise.LIMITS;
             case RECORDS -> Promise.RECORDS;
-case SNAPSHOTS -> Promise.SNAPSHOTS;
+            case SNAPSHOTS -> Promise.SNAPSHOTS;
             case UPGRADE -> Promise.UPGRADE;
         };
     }

@@ -33,7 +33,7 @@ public enum Promise {
     LIMITS("The largest key and value come back whole, and larger ones are refused"),
     RECORDS("Records without a key or in a pinned table keep their partition and order, and no offset is misreported"),
     SNAPSHOTS("A snapshot has each key's latest value once, and then every later change"),
-UPGRADE("Cursors and offsets of the last release resume, and a mix of releases is refused"),
+    UPGRADE("Cursors and offsets of the last release resume, and a mix of releases is refused"),
     CURSORS("A cursor has at most 64 URL-safe characters, and sorts in stream order"),
     NO_TROUBLE("No final error, endless wait or crashed node");
 

@@ -19,7 +19,7 @@ record Probes(Recorder recorder, Path folder, long seed) {
     void run() throws InterruptedException {
         List<Thread> threads = List.of(
                 start("expiry", random -> probeExpiry()),
-start("snapshots", this::probeSnapshots),
+                start("snapshots", this::probeSnapshots),
                 start("secured", this::probeSecured),
                 start("uneven", this::probeUnevenHistory));
         for (Thread thread : threads) {

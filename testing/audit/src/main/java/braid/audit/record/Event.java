@@ -187,8 +187,8 @@ public sealed interface Event {
             ACCESS,
             BAD_CURSOR,
             LIMITS,
-RECORDS,
-SNAPSHOTS,
+            RECORDS,
+            SNAPSHOTS,
             UPGRADE
         }
     }

@@ -75,7 +75,7 @@ class CheckerTest {
         events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[old, new]"));
         events.add(new Probed(Subject.RECORDS, "offsets", "[]", "[]"));
         events.add(new Probed(Subject.SNAPSHOTS, "the rows", "1", "1"));
-events.add(new Probed(Subject.ABSENCE, "restart", "500 changes", "500 changes"));
+        events.add(new Probed(Subject.ABSENCE, "restart", "500 changes", "500 changes"));
         events.add(new Paged(100, 110, "first", 0, 1, cursor(0)));
         events.add(new Committed(120, 130, 0, 1, cursor(0), true));
         events.add(new Paged(200, 210, "second", 0, 2, cursor(1)));

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +145,6 @@ public final class SnapshotReading {
         for (Write last : model.values()) {
             require(
                     last.value() == null
-                            
                             || position.isBefore(
                                     point, last.partition, last.position().sequence()),
                     "A snapshot lacks a key",
@@ -156,19 +154,11 @@ public final class SnapshotReading {
         }
     }
 
-
-
-
-
-
-
     private void verifyRow(Position at, Write row, @Nullable Write last, Feed feed) {
         long sequence = last == null ? 0 : last.position().sequence();
         boolean isLatest = row.position != null
                 ? row.equals(last) && at.sequence() == sequence
-                : !row.lost
-                        && at.sequence() > sequence
-                        && ClientHistory.isInPartitions(row, point, feed, view);
+                : !row.lost && at.sequence() > sequence && ClientHistory.isInPartitions(row, point, feed, view);
         require(
                 isLatest && at.partition() == row.partition,
                 "A snapshot's row is not its key's latest value",
