@@ -25,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Fills a table that keeps its latest values, and reads checked snapshots of it beside a live reader: KEYS PARTITIONS PORT SHARDS. */
+/** Fills a table that keeps its latest values, and reads checked snapshots of it beside a live reader: KEYS PARTITIONS PORT. */
 public final class SnapshotCosts {
     private static final int STREAMS = 12;
     private static final int THREADS = 3;
@@ -40,8 +40,8 @@ public final class SnapshotCosts {
         int partitions = Integer.parseInt(args[1]);
         ClusterPlan plan = ClusterPlan.of(3)
                 .withPort(Integer.parseInt(args[2]))
-                .withSettings(Map.of("retention", "60s", "cluster.shards", args[3]))
-                .withJavaOptions(List.of("-Xmx512m"));
+                .withSettings(Map.of("retention", "60s"))
+                .withJavaOptions(List.of(System.getProperty("node.options", "-Xms512m -Xmx512m").split(" ")));
         LocalCluster cluster = LocalCluster.up(Files.createTempDirectory("snapshots"), plan);
         try (BraidClient braid = BraidClient.connect(cluster.servers())) {
             braid.await(braid.admin().createTable("rows", partitions, "", STREAMS));
