@@ -52,7 +52,7 @@ public final class SnapshotCosts {
             inParallel(part -> write(cluster, keys, part, 2));
             System.out.printf("wrote %,d keys, and a fifth of them again, in %.0f s%n", keys, secondsSince(began));
             startLiveTeam(cluster);
-            for (int round = 0; round < 5; round++) {
+            for (int round = 0; round < 3; round++) {
                 Thread.sleep(3_000);
                 takeP99();
                 Thread.sleep(5_000);
