@@ -1,5 +1,7 @@
 package braid.monitor;
 
+import braid.catalog.Keeping;
+import java.util.Set;
 import braid.catalog.CatalogCopy;
 import braid.model.Feed;
 import braid.monitor.ProbeProtocol.Look;
@@ -26,8 +28,10 @@ final class Traffic {
     final int cellPartitions;
     private final List<Seen> nodes;
     private final List<Feed> feeds;
+private final Set<Integer> kept;
 
-    private Traffic(List<Seen> nodes, List<Feed> feeds, int cellPartitions) {
+    private Traffic(List<Seen> nodes, List<Feed> feeds, Set<Integer> kept, int cellPartitions) {
+this.kept = kept;
         this.nodes = nodes;
         this.feeds = feeds;
         this.cellPartitions = cellPartitions;
@@ -44,7 +48,7 @@ final class Traffic {
                 .sum();
         int cellPartitions = (int) Math.max(1, (partitions + MAX_CELLS - 1) / MAX_CELLS);
         return HealthSample.ask(remoteQueries, sighting.leadingNodes(), new Look(cellPartitions))
-                .thenApply(nodes -> new Traffic(nodes, feeds, cellPartitions));
+                .thenApply(nodes -> new Traffic(nodes, feeds, Set.copyOf(Keeping.tablesIn(catalog)), cellPartitions));
     }
 
     /** Returns whether a sighting was calm and still holds. A leader knows of trouble with any of its followers. */
@@ -96,7 +100,7 @@ final class Traffic {
                 partitions,
                 tallies.stream().mapToLong(Tally::busyPartitions).sum(),
                 busy,
-                Arrays.stream(busy).mapToLong(cell -> rates[cell]).toArray());
+                Arrays.stream(busy).mapToLong(cell -> rates[cell]).toArray(), kept.contains(table.id()));
     }
 
     /** During a resize, another node's copy of the catalog may have more streams than this one's. */

@@ -66,10 +66,12 @@ final class MonitorTest {
                 .await(ward.client.admin().createTable("wide", 1_000_000))
                 .tables()
                 .get(0);
-        ward.world.await(ward.client.writer().put("wide", "key", "v"));
+        ward.world.await(ward.client.admin().keepLatest("wide"));
+ward.world.await(ward.client.writer().put("wide", "key", "v"));
 
         Overview overview = ward.ask(new GetOverview());
         assertThat(overview.cellPartitions()).isEqualTo(4);
+assertThat(overview.tables()).extracting(table -> table.keepsLatest()).containsExactly(false, true);
         assertThat(overview.tables().get(1).busyPartitions()).isEqualTo(1);
         assertThat(overview.tables().get(1).cells()).containsExactly(wide.partitionOf(Bytes.utf8("key")) / 4);
     }

@@ -91,7 +91,7 @@ function showMaps({tables, cell_partitions: span}) {
     maps = tables.map((table) => makeMap(table, span, pitch, width));
   }
   tables.forEach((table, i) => {
-    maps[i].caption.textContent = `${number(table.busy_partitions)} of ${number(table.partitions)} busy`;
+    maps[i].caption.textContent = `${number(table.busy_partitions)} of ${number(table.partitions)} busy${table.keeps_latest ? ", keeps latest values" : ""}`;
     maps[i].map.show(table.cells, table.rates);
   });
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * later client got acknowledged, from sequence number 1, and nothing of the old. A cursor of the old table must not work.
  */
 final class ReusedTable {
-    private static final String NAME = "drafts";
+    static final String NAME = "drafts";
     private static final int BURST = 5;
 
     private final SimCluster cluster;
@@ -40,7 +40,7 @@ final class ReusedTable {
     private final MarkedValues oldValues;
     private final Consumer<String> log;
     private final Admin admin;
-    private final long oldIdentity;
+    private final Feed old;
     private final Cursor oldCursor;
     private final Map<String, CompletableFuture<Saved>> newWrites = new TreeMap<>();
     private @Nullable BraidClient newClient;
@@ -53,12 +53,16 @@ final class ReusedTable {
         this.oldValues = oldValues;
         this.log = log;
         this.admin = admin;
-        this.oldIdentity = cluster.world.await(admin.createTable(NAME, 6)).identity();
+        this.old = cluster.world.await(admin.createTable(NAME, 6));
         cluster.world.await(writeOld()); // From now on that writer means this table.
         this.oldCursor = readAll().get(0).cursor();
     }
 
-    void writeSome() {
+    int oldId() {
+return old.id();
+}
+
+void writeSome() {
         for (int i = 0; i < BURST; i++) {
             if (step == null) {
                 var unused = writeOld();
@@ -79,7 +83,7 @@ final class ReusedTable {
                     .filter(feed -> feed.name().equals(NAME))
                     .findAny()
                     .orElse(null);
-            isMadeAnew = present != null && present.identity() != oldIdentity;
+            isMadeAnew = present != null && present.identity() != old.identity();
             if (isMadeAnew) {
                 newClient = newClient == null ? cluster.client(cluster.newHost("drafter")) : newClient;
                 return CompletableFuture.<Void>completedFuture(null);
@@ -88,7 +92,7 @@ final class ReusedTable {
             return present == null
                     ? admin.createTable(NAME, 6).thenAccept(made -> {})
                     : admin.previewDropTable(NAME)
-                            .thenCompose(drop -> drop.identity() == oldIdentity
+                            .thenCompose(drop -> drop.identity() == old.identity()
                                     ? admin.dropTable(drop)
                                     : CompletableFuture.completedFuture(null));
         });

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.stream.Stream;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restore or a forced recovery may lose writes and undo the drop, and the operator then repeats it. Only later writes must be
  * read then. Their sequence numbers still show whether any invoice, or any change of the new table, was trimmed.
+ *
+ * <p>In half of the runs all three keep their latest values. No key of the feed is written twice, so a reader from a snapshot must
+ * get every sequence number. Only a loss may make snapshots incomplete, and no replica keeps the values of the dropped table.
  */
 final class ShortLivedTables implements Readers {
     private static final int BURST = 15;
@@ -56,6 +60,8 @@ final class ShortLivedTables implements Readers {
     private final BraidClient client;
     private final TableRetention retention;
     private final ReusedTable drafts;
+private final boolean keepValues;
+private final Consumer<String> log;
     private final MarkedValues passing;
     private final MarkedValues lasting;
     private final List<Sent> sent = new ArrayList<>();
@@ -88,6 +94,11 @@ final class ShortLivedTables implements Readers {
         cluster.world.await(keepingAll.createTable("invoices", 6));
         this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
         cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
+this.log = log;
+this.keepValues = random.nextBoolean();
+for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
+cluster.world.await(admin.keepLatest(table));
+}
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
@@ -131,7 +142,7 @@ final class ShortLivedTables implements Readers {
     @Override
     public void disturb() {
         if (readers.size() < MOST_READERS && random.nextBoolean()) {
-            readers.add(new MixedReader());
+readers.add(new MixedReader(keepValues && random.nextBoolean()));
         } else if (!readers.isEmpty() && !settled) {
             MixedReader reader = cluster.pick(readers);
             reader.stalled = !reader.stalled;
@@ -143,7 +154,7 @@ final class ShortLivedTables implements Readers {
     public void settle() {
         settled = true;
         firstSafe = cluster.history.loss() == null ? 0 : sent.size();
-        readers.add(new MixedReader());
+        readers.add(new MixedReader(false));
         readers.forEach(reader -> {
             reader.stalled = false;
             reader.readOn();
@@ -171,7 +182,7 @@ final class ShortLivedTables implements Readers {
                     this::toString);
             firstSafe = sent.size() - BURST;
         }
-        MixedReader last = new MixedReader();
+        MixedReader last = new MixedReader(false);
         cluster.await(
                 "a last reader of the mixed feed",
                 () -> last.reader != null && last.lacking().isEmpty(),
@@ -179,6 +190,20 @@ final class ShortLivedTables implements Readers {
         check(
                 !last.ended || retention.limitsSize() || cluster.history.loss() != null,
                 "A reader expired though nothing was left to trim");
+if (keepValues) {
+verifySnapshot();
+}
+}
+
+/** Trims may go on for a moment, and expire the first attempts. */
+private void verifySnapshot() {
+MixedReader[] last = {new MixedReader(true)};
+cluster.await("a last snapshot of the mixed feed", () -> {
+ if (last[0].ended && !last[0].isIncomplete) {
+ last[0] = new MixedReader(true);
+ }
+ return last[0].isIncomplete || (last[0].reader != null && last[0].lacking().isEmpty());
+}, () -> "it lacks " + last[0].lacking());
     }
 
     @Override
@@ -203,7 +228,7 @@ final class ShortLivedTables implements Readers {
         return IntStream.range(0, cluster.plan.shards())
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
-                        .flatMap(node -> passing.filesOn(node.host.disk(), "history." + shard + ".").stream()
+                        .flatMap(node -> Stream.concat(passing.filesOn(node.host.disk(), "history." + shard + ".").stream(), node.host.disk().list("latest." + shard + "." + drafts.oldId() + ".").stream())
                                 .map(file -> node.name() + "/" + file)))
                 .toList();
     }
@@ -214,21 +239,24 @@ final class ShortLivedTables implements Readers {
         private @Nullable Reader reader;
         private int sentBefore = Integer.MAX_VALUE;
         private boolean stalled;
-        private boolean ended;
+        private final boolean isOfSnapshot;
+private boolean ended;
+private boolean isIncomplete;
 
-        MixedReader() {
+MixedReader(boolean isOfSnapshot) {
+this.isOfSnapshot = isOfSnapshot;
             ReadOptions options =
-                    ReadOptions.feed("mixed").from(Start.earliest()).bufferBytes(1_000);
+                    ReadOptions.feed("mixed").from(isOfSnapshot ? Start.snapshot() : Start.earliest()).bufferBytes(1_000);
             Futures.whenDone(
                     host.loop(),
                     client.openReader(random.nextBoolean() ? options : options.wholeFeed()),
                     opened -> {
                         reader = opened;
-                        sentBefore = sent.size();
+                        sentBefore = isOfSnapshot ? 0 : sent.size();
                         opened.onReady(this::readOn);
                     },
                     refusal -> {
-                        check(refusal.isRetryable(), "The mixed feed could not be opened", refusal);
+                        check(isIncomplete(refusal) || refusal.isRetryable(), "The mixed feed could not be opened", refusal);
                         ended = true;
                     });
         }
@@ -240,15 +268,22 @@ final class ShortLivedTables implements Readers {
                 }
             } catch (BraidException refusal) {
                 check(
-                        refusal.code() == ErrorCode.CURSOR_EXPIRED
-                                || (refusal.code() == ErrorCode.CURSOR_UNSAFE && cluster.history.loss() != null),
+                        isIncomplete(refusal) || refusal.code() == ErrorCode.CURSOR_EXPIRED || (refusal.code() == ErrorCode.CURSOR_UNSAFE && cluster.history.loss() != null),
                         "A reader of the mixed feed failed",
                         refusal);
                 ended = true;
             }
         }
 
-        List<String> lacking() {
+        private boolean isIncomplete(BraidException refusal) {
+isIncomplete = isOfSnapshot && refusal.code() == ErrorCode.CONFLICT && cluster.history.loss() != null;
+if (isIncomplete) {
+log.accept(refusal.getMessage());
+}
+return isIncomplete;
+}
+
+List<String> lacking() {
             return IntStream.range(firstSafe, ended ? 0 : sent.size())
                     .filter(i -> i >= sentBefore || sent.get(i).table.equals("invoices"))
                     .mapToObj(sent::get)
@@ -260,7 +295,7 @@ final class ShortLivedTables implements Readers {
         private void take(Change change) {
             Long before = lastSequences.put(change.table() + "/" + change.partition(), change.sequence());
             boolean followsOn = before == null
-                    ? change.sequence() == 1 || change.table().equals("clicks")
+                    ? change.sequence() == 1 || (change.table().equals("clicks") && !isOfSnapshot)
                     : change.sequence() == before + 1;
             if (!followsOn) {
                 host.loop()

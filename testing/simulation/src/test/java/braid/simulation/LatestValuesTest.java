@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.model.Limits;
+import braid.wire.Bytes;
+import braid.client.NamedWriter;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -426,6 +429,29 @@ final class LatestValuesTest extends Story {
         world.await(cluster.operator.admin().acceptNewGroups());
         world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot()));
         assertThat(copyByGroup()).isEqualTo(source);
+    }
+
+    @Test
+    void theLargestValuesAreKeptAndRead() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(RETENTION_SECONDS)), SMALL), 1, 1);
+        world.await(cluster.operator.admin().createTable("blobs", 1));
+        world.await(cluster.operator.admin().keepLatest("blobs"));
+        NamedWriter blobs = world.await(cluster.operator.openNamedWriter("blobs"));
+        List<Bytes> values = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            byte[] value = new byte[Limits.VALUE_BYTES];
+            world.random().nextBytes(value);
+            values.add(Bytes.of(value));
+            blobs.put("blobs", Bytes.utf8("key" + i), values.get(i), Bytes.utf8("" + i));
+            world.await(blobs.flush());
+        }
+
+        pass(PAST_RETENTION);
+
+        assertThat(read(ReadOptions.feed("blobs").untilNow())).isEmpty();
+        assertThat(read(ReadOptions.feed("blobs").from(Start.snapshot()).untilNow()))
+                .extracting(row -> requireNonNull(row.value()).checksum())
+                .isEqualTo(values.stream().map(Bytes::checksum).toList());
     }
 
     @Test
