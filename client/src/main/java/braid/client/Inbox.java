@@ -4,13 +4,19 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries batches from the loop to the thread that polls. Streams take turns, and each can be held at a hand-off. */
+/**
+ * Carries batches from the loop to the thread that polls. Each stream can be held at a hand-off.
+ *
+ * <p>Streams take turns by bytes (start-time fair queueing). A backlog's page may have thousands of changes and a quiet stream's only one,
+ * so by pages the quiet stream would wait for the whole backlog.
+ */
 final class Inbox {
     /** One stream's batches. */
     final class Slot {
@@ -18,6 +24,10 @@ final class Inbox {
         private final Runnable onRoom;
         private int bytes;
         private int bytesUntilRoom = Integer.MAX_VALUE;
+        /** The value of {@link #clock} at which its next batch is due. */
+        private long due;
+
+        private long arrival;
         private boolean held;
         private boolean inTurn;
         private boolean removed;
@@ -71,6 +81,8 @@ final class Inbox {
         private void offer() {
             if (!inTurn && !held && !batches.isEmpty()) {
                 inTurn = true;
+                due = Math.max(due, clock);
+                arrival = arrivals++;
                 turns.add(this);
                 wake();
             }
@@ -86,6 +98,8 @@ final class Inbox {
                 bytesUntilRoom = Integer.MAX_VALUE;
                 gate.execute(onRoom);
             }
+            clock = Math.max(clock, due);
+            due += Math.max(batch.page().rawBytes(), batch.page().weight());
             held = batch.holdsStream();
             inTurn = false;
             offer();
@@ -96,7 +110,14 @@ final class Inbox {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
     final LoopGate gate;
-    private final ArrayDeque<Slot> turns = new ArrayDeque<>();
+    private final PriorityQueue<Slot> turns =
+            new PriorityQueue<>((a, b) -> a.due != b.due ? Long.compare(a.due, b.due) : Long.compare(a.arrival, b.arrival));
+    private final ArrayDeque<Slot> passedOver = new ArrayDeque<>();
+
+    /** How many bytes a stream has been given that has always had some waiting. */
+    private long clock;
+
+    private long arrivals;
     private Runnable onReady = () -> {};
     private int waiting;
     private long waitingBytes;
@@ -125,12 +146,18 @@ final class Inbox {
 
     /** The same, but passes over the streams whose next batch is not wanted. */
     synchronized @Nullable Batch take(Predicate<Batch> wanted) {
-        for (int left = closed ? 0 : turns.size(); left > 0; left--) {
-            if (wanted.test(turns.element().batches.element())) {
-                asleep = false;
-                return turns.remove().take();
+        try {
+            while (!closed && !turns.isEmpty()) {
+                if (wanted.test(turns.element().batches.element())) {
+                    asleep = false;
+                    return turns.remove().take();
+                }
+                passedOver.add(turns.remove());
             }
-            turns.add(turns.remove());
+        } finally {
+            while (!passedOver.isEmpty()) {
+                turns.add(passedOver.remove());
+            }
         }
         sleep();
         return null;

@@ -38,6 +38,7 @@ import braid.wire.Bytes;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -288,6 +289,28 @@ class ReaderTest {
         }
         assertThat(last().creditMessages).isBetween(1, 2);
         assertThat(last().credit).isBetween(24_000, 50_000);
+    }
+
+    @Test
+    void aQuietStreamWaitsForOnePageOfABacklogAndABusyOneGetsHalfOfTheBytes() {
+        Reader reader = open(ReadOptions.feed("changes").streams(0, 1));
+        OutgoingSubscription hot = outgoingSubscriptions.get(0);
+        OutgoingSubscription quiet = outgoingSubscriptions.get(1);
+        String key = "k".repeat(1_000);
+        for (int stamp = 1; stamp <= 200; stamp++) {
+            if (stamp <= 10) {
+                hot.send(page(hot.position, stamp, Collections.nCopies(50, key).toArray(String[]::new)));
+            }
+            quiet.send(page(quiet.position, stamp, key));
+        }
+        world.runFor(Duration.ofSeconds(1));
+
+        int[] changes = new int[2];
+        while (changes[1] < 200) {
+            Batch batch = next(reader);
+            changes[batch.stream()] += batch.changes().size();
+            assertThat(changes[0] - changes[1]).isBetween(-5, 55);
+        }
     }
 
     @Test

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Streams that are behind are asked to come up to the held changes, which an idle one does at once. If none of them answers in time, the
  * page goes on without them, and leaves them to {@link StuckStreams}.
+ *
+ * <p>A page that a backlog is about to fill first has a {@link QuietTurn}.
  */
 final class OldestFirst {
     /** Streams that are this close take turns. */
@@ -46,6 +48,7 @@ final class OldestFirst {
     private final Patience patience;
     private final Reader reader;
     private final Collection<ReadPosition> places;
+    private final QuietTurn quietTurn;
     private final BitSet unheard = new BitSet();
     private final BitSet atHandOff = new BitSet();
     private final BitSet held = new BitSet();
@@ -73,6 +76,7 @@ final class OldestFirst {
         this.patience = patience;
         this.reader = open.reader();
         this.places = places;
+        this.quietTurn = new QuietTurn(Query.of(exchange).limit(), open.places().size());
         open.opening().forEach(unheard::set);
         exchange.onEnd(this::stopWaiting);
     }
@@ -80,12 +84,37 @@ final class OldestFirst {
     /** Returns the next batch that the page may have, if one has come. */
     @Nullable
     Batch poll() {
+        Batch next = quietTurn.isOn() ? null : pollOldest();
+        if (next == null && quietTurn.isOn()) {
+            BitSet toCome = (BitSet) unheard.clone();
+            next = reader.pollIf(batch -> {
+                toCome.clear(batch.stream());
+                return quietTurn.admits(batch);
+            });
+            if (next == null && movable().noneMatch(at -> toCome.get(at.stream()))) {
+                quietTurn.end();
+                next = pollOldest();
+            }
+        }
+        if (next != null) {
+            quietTurn.onTaken(next);
+            unheard.clear(next.stream());
+        }
+        return next;
+    }
+
+    private @Nullable Batch pollOldest() {
         Batch heldBefore = oldestHeld;
         oldestHeld = null;
         held.clear();
         hindmostIsKnown = false;
         pollsSoon = false;
         Batch next = reader.pollIf(this::admits);
+        if (quietTurn.isOn()) {
+            stopWaiting();
+            exchange.after(QuietTurn.WAIT_MICROS, this::endQuietTurn);
+            return next;
+        }
         if (next == null) {
             await();
             return null;
@@ -98,7 +127,6 @@ final class OldestFirst {
                 answeredLate = heldBefore != null;
             }
         }
-        unheard.clear(next.stream());
         return next;
     }
 
@@ -145,7 +173,7 @@ final class OldestFirst {
 
     /** Returns whether the page should go now. */
     boolean isDue() {
-        return due && timer == null;
+        return due && timer == null && !quietTurn.isOn();
     }
 
     private boolean admits(Batch batch) {
@@ -157,13 +185,20 @@ final class OldestFirst {
             hindmostIsKnown = true;
         }
         if (!isFarBehind(hindmostMillis, batch)) {
-            return true;
+            return !quietTurn.holdsBack(batch);
         }
         held.set(batch.stream());
         if (oldestHeld == null || batch.after().isBefore(oldestHeld.after())) {
             oldestHeld = batch;
         }
         return false;
+    }
+
+    private void endQuietTurn() {
+        if (quietTurn.isOn()) {
+            quietTurn.end();
+            exchange.resume();
+        }
     }
 
     private void await() {

@@ -1,6 +1,7 @@
 package braid.host.real;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import braid.host.Loop;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loop on one daemon thread, which also does the socket calls of its {@link #network()}, so that no message crosses
@@ -174,6 +176,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     private final class Turns extends SingleThreadIoEventLoop {
         private final Runnable flush = network::flush;
+        private long tasksBeganNanos;
+        private boolean isFirstTask;
 
         Turns(String name) {
             super(
@@ -183,6 +187,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
                     Integer.MAX_VALUE,
                     RejectedExecutionHandlers.reject(),
                     TASK_QUANTUM_MILLIS);
+        }
+
+        @Override
+        protected boolean runAllTasks(long timeoutNanos) {
+            isFirstTask = true;
+            return super.runAllTasks(timeoutNanos);
+        }
+
+        /** Netty looks at the clock only after every 64 tasks, which may take seconds. */
+        @Override
+        protected @Nullable Runnable pollTask() {
+            long now = System.nanoTime();
+            if (isFirstTask) {
+                isFirstTask = false;
+                tasksBeganNanos = now;
+            }
+            return now - tasksBeganNanos < MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS) ? super.pollTask() : null;
         }
 
         @Override

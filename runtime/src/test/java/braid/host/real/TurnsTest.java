@@ -13,8 +13,10 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +58,43 @@ final class TurnsTest implements Connection.Listener {
         }
         assertThat(heard).isEqualTo(IntStream.range(0, MESSAGES).boxed().toList());
         assertThat(mostInATurn).isLessThan(500);
+    }
+
+    @Test
+    void aSlowTaskThatKeepsQueueingItselfLetsTheSocketsBeReadBetweenItsRuns() throws IOException {
+        int port = held.number();
+        try (NettyLoop started = new NettyLoop("test", closed::completeExceptionally)) {
+            loop = started;
+            CompletableFuture<Integer> runsBeforeAccept = new CompletableFuture<>();
+            AtomicInteger runs = new AtomicInteger();
+            CompletableFuture<Void> dialled = new CompletableFuture<>();
+            CompletableFuture<Void> listening = new CompletableFuture<>();
+            loop.execute(() -> {
+                loop.sockets().listen("127.0.0.1:" + port, connection -> {
+                    runsBeforeAccept.complete(runs.get());
+                    return this;
+                });
+                listening.complete(null);
+                dialled.join();
+                workUntil(runsBeforeAccept, runs);
+            });
+            listening.join();
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                assertThat(socket.isConnected()).isTrue();
+                dialled.complete(null);
+                assertThat(runsBeforeAccept.join()).isLessThan(5);
+            }
+        }
+    }
+
+    private void workUntil(CompletableFuture<?> end, AtomicInteger runs) {
+        runs.incrementAndGet();
+        for (long began = loop.nowMicros(); loop.nowMicros() - began < 6_000; ) {
+            Thread.onSpinWait();
+        }
+        if (!end.isDone()) {
+            loop.execute(() -> workUntil(end, runs));
+        }
     }
 
     @Override

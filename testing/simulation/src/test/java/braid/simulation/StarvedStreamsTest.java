@@ -49,6 +49,25 @@ final class StarvedStreamsTest extends Story {
         assertThat(process(read).findValuesAsText("key")).containsExactly(keyIn(1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "10, 1", "10, 3"})
+    void aQuietStreamIsInEveryPageBesideAHotKeysBacklog(int delayMillis, int nodesAsked) {
+        start(6, 2, 20, 2);
+        String read = worker.join("1h") + "&limit=100";
+        String hot = keyIn(0);
+        save(3_000, i -> hot);
+        pass(5);
+        delayOpeningsOfShardOne(delayMillis);
+        for (int page = 0; page < 10; page++) {
+            save(keyIn(1));
+            pass(1);
+
+            List<String> keys = processAt(page % nodesAsked, read).findValuesAsText("key");
+
+            assertThat(keys).hasSize(100).containsOnlyOnce(keyIn(1));
+        }
+    }
+
     @Test
     void aSlowWorkerGetsTheLastOfThousandsOfStreams() {
         start(3, 3, 3_000, 3_000);
