@@ -78,6 +78,7 @@ final class Exchange {
     private CompletableFuture<?> outcome = CompletableFuture.completedFuture(null);
     private @Nullable Gzip gzip;
     private boolean keepAlive;
+    private boolean resuming;
     private boolean streaming;
     private boolean ended;
 
@@ -356,8 +357,18 @@ final class Exchange {
         });
     }
 
+    /**
+     * Runs the step for a writable socket in a later task, and once however often it is asked. A step that fills the socket is resumed by
+     * itself and by the socket, so its tasks would multiply until every other request of the loop waited behind hundreds of them.
+     */
     void resume() {
-        site.loop.execute(() -> attempt(onWritable));
+        if (!resuming) {
+            resuming = true;
+            site.loop.execute(() -> {
+                resuming = false;
+                attempt(onWritable);
+            });
+        }
     }
 
     /** Counts what is made of the body until the reply's result has come, also if the client leaves first. Throws if there is no room. */

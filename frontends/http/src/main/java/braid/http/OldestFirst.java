@@ -70,13 +70,13 @@ final class OldestFirst {
     private boolean answeredLate;
 
     /** The caller keeps {@code places} up to date with the batches that it takes. */
-    OldestFirst(Loop loop, Exchange exchange, Patience patience, OpenReader open, Collection<ReadPosition> places) {
+    OldestFirst(Loop loop, Exchange exchange, Patience patience, OpenReader open, Collection<ReadPosition> places, long limit) {
         this.loop = loop;
         this.exchange = exchange;
         this.patience = patience;
         this.reader = open.reader();
         this.places = places;
-        this.quietTurn = new QuietTurn(Query.of(exchange).limit(), open.places().size());
+        this.quietTurn = new QuietTurn(limit, open.places().size());
         open.opening().forEach(unheard::set);
         exchange.onEnd(this::stopWaiting);
     }

@@ -361,7 +361,7 @@ final class WorkerRequest {
                     site.stuckStreams.takePatienceMicros(id.member()),
                     stuck,
                     (streams, stamp) -> site.stuckStreams.add(id.member(), streams, stamp, this::openProbe));
-            return new OldestFirst(site.loop, exchange, patience, reader, places);
+            return new OldestFirst(site.loop, exchange, patience, reader, places, query.limit());
         }
 
         private CompletableFuture<Reader> openProbe(Cursor after) {
