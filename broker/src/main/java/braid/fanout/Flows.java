@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.catalog.Keeping;
 import braid.host.HeapShare;
 import braid.host.Loop;
 import braid.merge.OpeningPacer;
@@ -169,6 +170,14 @@ final class Flows {
     /** Returns how long so many bytes of history would take if everyone who is behind read alone. */
     long microsAlone(int bytes) {
         return 1_000_000L * bytes * laggards / context.config().tuning().historyBytesPerSecond();
+    }
+
+    /** Makes a snapshot the remedy for an expired cursor, if the view has one. Only the client's own node does so. */
+    BraidException withRemedy(BraidException reason, FlowKey key) {
+        Feed feed = key.relayed() && !key.view().firstLayout()
+                ? context.catalog().feed(key.view().feed())
+                : null;
+        return feed == null ? reason : Keeping.withRemedy(reason, context.catalog(), feed);
     }
 
     boolean areGroupsInDoubt() {

@@ -6,6 +6,7 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
+import braid.compaction.TableValues;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Arrived;
 import braid.metadata.ControlProtocol.CaughtUp;
@@ -111,8 +112,10 @@ final class ReplicaReconciler {
                 .map(FollowerView::node)
                 .filter(holding.newcomers()::contains)
                 .toList();
-        if (!nodes.isEmpty()) {
-            var unused = context.leaders().callOnce(new CaughtUp(holding.shard(), nodes, catalog.edition()));
+        for (int node : nodes) {
+            CaughtUp report = new CaughtUp(holding.shard(), List.of(node), catalog.edition());
+            var unused = TableValues.requireAllOn(node, requireNonNull(shards.get(holding.shard())), context.peers())
+                    .thenCompose(whole -> context.leaders().callOnce(report));
         }
     }
 

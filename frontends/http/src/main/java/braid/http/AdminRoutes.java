@@ -11,6 +11,7 @@ import braid.client.SeekOptions;
 import braid.client.SkipOptions;
 import braid.json.Declarations;
 import braid.json.FeedView;
+import braid.json.Keep;
 import braid.json.ReshapedView;
 import braid.json.RetentionChoice;
 import braid.json.SeekView;
@@ -78,8 +79,10 @@ final class AdminRoutes {
                 "streams",
                 "partitioner",
                 "unaligned",
+                "keep",
                 "retention",
                 "retention_size");
+        Keep keep = body.optionalText("keep").map(Keep::parse).orElse(Keep.CHANGES);
         TableRetention retention = retention(body).forNewTable();
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
         Partitioner partitioner =
@@ -91,7 +94,10 @@ final class AdminRoutes {
                 partitionBy,
                 streams(body),
                 partitioner);
-        exchange.reply(CREATED, table.thenApply(own -> TableView.of(own, retention)));
+        exchange.reply(
+                CREATED,
+                table.thenCompose(own -> keep.applyToNew(admin(exchange), own))
+                        .thenApply(own -> TableView.of(own, retention, keep)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {
@@ -99,11 +105,13 @@ final class AdminRoutes {
     }
 
     private static void setTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "partitioner", "retention", "retention_size", "force");
+        Body body = new Body(exchange, "partitioner", "keep", "complete", "retention", "retention_size", "force");
         TableChangeView.Asked asked = new TableChangeView.Asked(
                 exchange.name(),
                 retention(body),
                 body.optionalText("partitioner").map(Partitioner::parse).orElse(null),
+                body.optionalText("keep").map(Keep::parse).orElse(null),
+                body.flag("complete"),
                 body.flag("force"));
         exchange.reply(OK, TableChangeView.run(exchange.client(), admin(exchange), asked));
     }
