@@ -1,6 +1,8 @@
 package braid.fanout;
 
+import braid.link.Gather;
 import braid.link.Link;
+import braid.link.LinkProtocol;
 import braid.model.Dates;
 import braid.model.Page;
 import braid.model.TraceMark.Point;
@@ -20,11 +22,16 @@ final class PageDispatcher {
     /** So many bytes cost more than a message, and their source may be waiting for them to be taken. */
     private static final int LARGE_BYTES = 64 << 10;
 
+    /** With so many, the socket writes of a round's further messages take longer than the wait for its other streams. */
+    private static final int LINKS_WORTH_WAITING = 8;
+
     private final NodeContext context;
+    private final Gather gather;
     private final Set<Flow> due = new LinkedHashSet<>();
     private final Map<Link, PageBatch> batches = new HashMap<>();
     private final List<PageBatch> unsent = new ArrayList<>();
     private PageBatch.Content empty = new PageBatch.Content();
+    private int clientLinks;
     private long deliveredChanges;
     private long deliveredBytes;
 
@@ -33,20 +40,26 @@ final class PageDispatcher {
 
     PageDispatcher(NodeContext context) {
         this.context = context;
+        this.gather = new Gather(context.loop(), context::tickMicros, this::pumpDue);
         context.counters().add("delivered_changes_total", () -> deliveredChanges);
         context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }
 
     PageBatch batchOf(Link link) {
         return batches.computeIfAbsent(link, key -> {
-            link.onClosed(reason -> batches.remove(link));
+            int clients = link.node() == LinkProtocol.CLIENT ? 1 : 0;
+            clientLinks += clients;
+            link.onClosed(reason -> {
+                clientLinks -= clients;
+                batches.remove(link);
+            });
             return new PageBatch(link);
         });
     }
 
     /**
      * Sends a flow's new page. A relay first takes in all that has arrived with it, so that a worker's streams share a message.
-     * It waits for nothing more: the busier it is, the more arrives together.
+     * Only one with many readers also waits for the rest of the round.
      */
     void onPage(Flow flow, Page page, boolean trailing) {
         if (flow.topic.relayed() && !trailing) {
@@ -56,10 +69,12 @@ final class PageDispatcher {
             flow.pump();
             return;
         }
-        if (due.isEmpty()) {
-            context.loop().execute(this::pumpDue);
-        }
         due.add(flow);
+        if (clientLinks >= LINKS_WORTH_WAITING) {
+            gather.heard(flow);
+        } else {
+            gather.flushSoon();
+        }
     }
 
     /** Adds a page to its link's next message. */

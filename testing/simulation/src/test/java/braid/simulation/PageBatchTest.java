@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A relay sends a worker one message for all that arrives together, and waits for no stream. */
+/** A relay sends a worker one message for all that arrives together, and waits for late streams only if it has many readers. */
 class PageBatchTest extends Story {
     private static final int TICK_MICROS = 20_000;
     private static final int ROUNDS = 40;
@@ -35,6 +35,18 @@ class PageBatchTest extends Story {
         assertThat(received)
                 .hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2)
                 .allMatch(deliver -> deliver.pages().size() == 1);
+    }
+
+    @Test
+    void aRelayWithManyReadersWaitsForTheRestOfTheRound() {
+        start(new Plan(9, 3, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS, SMALL)), 30, 3);
+        for (int other = 0; other < 7; other++) {
+            reader(0, 1).via(followerOf(2)).open();
+        }
+        readAndWrite(
+                followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
+
+        assertThat(received).hasSizeBetween(ROUNDS - 1, ROUNDS + 1).allMatch(deliver -> deliver.pages().size() == 2);
     }
 
     /** Writes to two streams in each round. Pages from the late nodes reach the relay a millisecond after the others. */
