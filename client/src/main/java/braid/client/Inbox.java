@@ -110,8 +110,8 @@ final class Inbox {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
     final LoopGate gate;
-    private final PriorityQueue<Slot> turns =
-            new PriorityQueue<>((a, b) -> a.due != b.due ? Long.compare(a.due, b.due) : Long.compare(a.arrival, b.arrival));
+    private final PriorityQueue<Slot> turns = new PriorityQueue<>(
+            (a, b) -> a.due != b.due ? Long.compare(a.due, b.due) : Long.compare(a.arrival, b.arrival));
     private final ArrayDeque<Slot> passedOver = new ArrayDeque<>();
 
     /** How many bytes a stream has been given that has always had some waiting. */

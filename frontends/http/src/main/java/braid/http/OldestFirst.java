@@ -70,7 +70,13 @@ final class OldestFirst {
     private boolean answeredLate;
 
     /** The caller keeps {@code places} up to date with the batches that it takes. */
-    OldestFirst(Loop loop, Exchange exchange, Patience patience, OpenReader open, Collection<ReadPosition> places, long limit) {
+    OldestFirst(
+            Loop loop,
+            Exchange exchange,
+            Patience patience,
+            OpenReader open,
+            Collection<ReadPosition> places,
+            long limit) {
         this.loop = loop;
         this.exchange = exchange;
         this.patience = patience;

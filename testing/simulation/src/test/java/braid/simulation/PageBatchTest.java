@@ -46,7 +46,9 @@ class PageBatchTest extends Story {
         readAndWrite(
                 followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
 
-        assertThat(received).hasSizeBetween(ROUNDS - 1, ROUNDS + 1).allMatch(deliver -> deliver.pages().size() == 2);
+        assertThat(received)
+                .hasSizeBetween(ROUNDS - 1, ROUNDS + 1)
+                .allMatch(deliver -> deliver.pages().size() == 2);
     }
 
     /** Writes to two streams in each round. Pages from the late nodes reach the relay a millisecond after the others. */
