@@ -96,6 +96,7 @@ private final Consumer<String> log;
         cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
 this.log = log;
 this.keepValues = random.nextBoolean();
+log.accept("the short-lived tables keep " + (keepValues ? "latest values" : "changes"));
 for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
 cluster.world.await(admin.keepLatest(table));
 }
