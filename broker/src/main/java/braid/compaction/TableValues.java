@@ -1,5 +1,8 @@
 package braid.compaction;
 
+import braid.history.StoredFile;
+import braid.model.TableStamps;
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -29,7 +32,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,12 +141,27 @@ public record TableValues(Shard shard, int table) {
                 .orElse(Stamps.NONE);
     }
 
-    /** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
-    public static boolean allowTrim(Shard shard, Catalog catalog, IntToLongFunction throughOfTable) {
+/** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
+    public static boolean allowTrim(Shard shard, Catalog catalog, TableStamps through) {
+        return blocking(shard, catalog, through).findAny().isEmpty();
+    }
+
+    /** Returns as much of a trim as can be made now. Full disks may have no room to compact the rest before that. */
+    public static TableStamps compactedPartOf(Shard shard, Catalog catalog, TableStamps through) {
+        OptionalLong compacted = blocking(shard, catalog, through).mapToLong(TableValues::through).min();
+        return compacted.isEmpty()
+                ? through
+                : through.atMost(shard.logs().history().endedFiles().stream()
+                        .mapToLong(StoredFile::end)
+                        .filter(end -> end <= compacted.getAsLong())
+                        .reduce(Stamps.NONE, Math::max));
+    }
+
+    private static Stream<TableValues> blocking(Shard shard, Catalog catalog, TableStamps through) {
         return Stream.concat(tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
                 .distinct()
                 .map(table -> new TableValues(shard, table))
-                .allMatch(values -> !values.areKept(catalog) || values.reach(throughOfTable.applyAsLong(values.table)));
+                .filter(values -> values.areKept(catalog) && !values.reach(through.of(values.table)));
     }
 
     String nameIn(Catalog catalog) {

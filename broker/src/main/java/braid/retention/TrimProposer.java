@@ -179,7 +179,10 @@ final class TrimProposer {
         agreed = agreed.after(
                 median(shard, wish, Wish::oldThrough), median(shard, wish, Wish::lapsedThrough), shard, rules);
         TableStamps through = inEndedFiles(shard, agreed.old().max(wish.excessThrough()));
-        pending(shard, through);
+        if (!through.beyond(manifest.trims()).equals(TableStamps.NONE)) {
+pending(shard, TableValues.compactedPartOf(shard, context.catalog(), through));
+}
+pending(shard, through);
         PendingTrim due = pendingTrims.stream()
                 .filter(pending -> now >= pending.atMicros && isCompacted(shard, pending.through))
                 .reduce((first, later) -> later)
@@ -270,7 +273,7 @@ final class TrimProposer {
     }
 
     private boolean isCompacted(Shard shard, TableStamps through) {
-        return TableValues.allowTrim(shard, context.catalog(), through::of);
+        return TableValues.allowTrim(shard, context.catalog(), through);
     }
 
     /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */

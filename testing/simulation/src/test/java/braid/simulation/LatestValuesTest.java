@@ -455,6 +455,31 @@ final class LatestValuesTest extends Story {
     }
 
     @Test
+    void aShorterRetentionFreesFullDisksOfWhatIsCompactedThoughTheLastFileIsNot() {
+        start(new Plan(3, 1, keeping(Duration.ofDays(1)), SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        changeKeys(4_000);
+pass(5);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof CompactionProtocol.CopyValueFile)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        changeKeys(600);
+pass(2);
+cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+        long stored = node(0).counter("history_stored_bytes");
+
+        world.await(cluster.operator.admin().previewSettings(Duration.ofSeconds(1), 0L, null).thenCompose(cluster.operator.admin()::changeSettings));
+
+        await(() -> node(0).counter("history_stored_bytes") < stored / 2);
+        cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
     void anIdleTableWritesNothing() {
         startKeeping(3);
         changeKeys(500);
