@@ -37,9 +37,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopiedSource {
     static final String FEED = "copy";
+    static final String WRITER = "copier";
 
     private static final int KEYS = 30;
     private static final long MICROS_FOR_EACH = 5_000;
+
+    /** What a program learns when it opens the name. A checkpoint's state counts the changes before it. */
+    record Opened(long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint) {
+        int saved() {
+            return checkpoint == null ? 0 : Integer.parseInt(checkpoint.state().text());
+        }
+
+        /** Returns where the manual tells a program to go on: at the checkpoint, or after a loss before that. */
+        int start() {
+            return lostHistory ? 0 : saved();
+        }
+    }
 
     private record Row(String table, String key, boolean isDelete, long sequence) {}
 
@@ -58,6 +71,7 @@ final class CopiedSource {
     private final List<String> savedWhenFenced = new ArrayList<>();
 
     private @Nullable Reader reader;
+    private Table table;
     private long highestEpoch;
     private int highestCheckpoint;
     private boolean ending;
@@ -65,6 +79,7 @@ final class CopiedSource {
     CopiedSource(SimCluster cluster, List<Table> tables) {
         this.cluster = cluster;
         this.tables = tables;
+        this.table = tables.get(0);
         this.host = cluster.newHost("copy-reader");
         this.client = cluster.client(host);
         this.lowestClockMillis = cluster.times.watchClocks();
@@ -74,19 +89,23 @@ final class CopiedSource {
 
     int size() {
         while (!ending && rows.size() < (cluster.world.nowMicros() - startMicros) / MICROS_FOR_EACH) {
-            add(
-                    cluster.pick(tables),
+            table = cluster.random().nextInt(6) == 0 ? cluster.pick(tables) : table;
+add(table,
                     cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
         }
         return rows.size();
     }
 
-    void stopGrowing() {
-        ending = true;
+    /** Checks why a program's writer has ended, and returns whether the program opens the name again. */
+    boolean comesBackAfter(ErrorCode why) {
+        boolean isPassing = why.isRetryable() || (why == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null);
+        check(isPassing || why == ErrorCode.FENCED, "A named writer was refused", why);
+        // An opening that its caller has given up may still fence the last program, so that one always comes back.
+        return isPassing || ending || cluster.random().nextInt(3) == 0;
     }
 
-    boolean isEnding() {
-        return ending;
+    void stopGrowing() {
+        ending = true;
     }
 
     /** Positions have gaps and differ in length. */
@@ -96,17 +115,31 @@ final class CopiedSource {
 
     void send(int index, NamedWriter writer) {
         Row row = rows.get(index);
-        String note = index + (writer.epoch() < highestEpoch ? " fenced" : "");
         writer.write(
                 row.table,
                 Bytes.utf8(row.key),
                 row.isDelete ? null : Bytes.utf8("value"),
-                List.of(new Header("note", Bytes.utf8(note))),
+                List.of(new Header("note", Bytes.utf8(noteOf(index, writer.epoch())))),
                 positionOf(index));
     }
 
+    String tableOf(int index) {
+        return rows.get(index).table;
+    }
+
+    /** Returns a change as a line for HTTP. */
+    String lineOf(int index, long epoch) {
+        Row row = rows.get(index);
+        return "{\"position\": \"%s\", \"key\": \"%s\", \"headers\": {\"note\": \"%s\"}, %s}"
+                .formatted(positionOf(index).text(), row.key, noteOf(index, epoch), row.isDelete ? "\"op\": \"delete\"" : "\"value\": \"value\"");
+    }
+
+    private String noteOf(int index, long epoch) {
+        return index + (epoch < highestEpoch ? " fenced" : "");
+    }
+
     /** Returns the check of a writer whose opening begins now. */
-    Consumer<NamedWriter> onOpening() {
+    Consumer<Opened> onOpening() {
         long earlierEpoch = highestEpoch;
         int earlierCheckpoint = highestCheckpoint;
         return writer -> {
@@ -119,9 +152,9 @@ final class CopiedSource {
                     writer.epoch(),
                     earlierEpoch);
             highestEpoch = writer.epoch() > earlierEpoch ? Math.max(highestEpoch, writer.epoch()) : writer.epoch();
-            check(hasLoss || !writer.hasLostHistory(), "A writer was told of a loss that there was not");
-            Checkpoint found = writer.lastCheckpoint().orElse(null);
-            int count = found == null ? 0 : SimCopier.countIn(found);
+            check(hasLoss || !writer.lostHistory(), "A writer was told of a loss that there was not");
+            Checkpoint found = writer.checkpoint();
+            int count = writer.saved();
             check(hasLoss || count >= earlierCheckpoint, "A checkpoint went back", count, earlierCheckpoint);
             check(
                     found == null || found.position().equals(positionOf(count - 1)),
@@ -131,8 +164,8 @@ final class CopiedSource {
     }
 
     /** Returns what to run if a checkpoint that is asked for now is saved. */
-    Runnable onCheckpointing(NamedWriter writer, int count) {
-        boolean isFenced = writer.epoch() < highestEpoch;
+    Runnable onCheckpointing(long epoch, int count) {
+        boolean isFenced = epoch < highestEpoch;
         return () -> {
             highestCheckpoint = Math.max(highestCheckpoint, count);
             if (isFenced) {
@@ -152,8 +185,8 @@ final class CopiedSource {
         reader = last;
         last.onReady(() -> readOn(last));
         for (int key = 0; key < KEYS; key++) {
-            for (Table table : tables) {
-                add(table, key);
+            for (Table each : tables) {
+                add(each, key);
             }
         }
         cluster.await("the last changes to be copied", isCopied, state);
@@ -171,9 +204,9 @@ final class CopiedSource {
                 savedWhenFenced);
     }
 
-    private void add(Table table, int key) {
-        long sequence = lengths.merge(table.name() + "/" + table.partitionOf(Bytes.utf8("k" + key)), 1L, Long::sum);
-        rows.add(new Row(table.name(), "k" + key, cluster.random().nextInt(10) == 0, sequence));
+    private void add(Table to, int key) {
+        long sequence = lengths.merge(to.name() + "/" + to.partitionOf(Bytes.utf8("k" + key)), 1L, Long::sum);
+        rows.add(new Row(to.name(), "k" + key, cluster.random().nextInt(10) == 0, sequence));
     }
 
     private static ReadOptions options() {

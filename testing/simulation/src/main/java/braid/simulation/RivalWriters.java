@@ -24,6 +24,7 @@ final class RivalWriters {
     private final SimCluster cluster;
     private final List<SimHost> hosts = new ArrayList<>();
     private final List<SimCopier> copiers = new ArrayList<>();
+    private final List<SimHttpCopier> overHttp = new ArrayList<>();
     private boolean settled;
 
     private RivalWriters(long seed, Consumer<String> story) {
@@ -57,7 +58,7 @@ final class RivalWriters {
         world.await(cluster.operator.admin().unaligned().createFeed(CopiedSource.FEED, List.of("orders", "stock"), 2));
         cluster.await("the cluster to form", cluster::isHealthy, cluster::toString);
         CopiedSource source = new CopiedSource(cluster, tables);
-        start(source);
+        add(source);
 
         Faults faults = new Faults(cluster, false, hosts, log);
         scatter(cluster.pick(List.of(0, 5, 15)), faults::strike);
@@ -75,6 +76,7 @@ final class RivalWriters {
         hosts.forEach(SimHost::resume);
         cluster.await("every replica to catch up", cluster::isHealthy, cluster::toString);
         copiers.forEach(SimCopier::retire);
+        overHttp.forEach(SimHttpCopier::retire);
         SimCopier last = add(source);
         source.finish(() -> last.hasSaved(source.size()), () -> last + " " + cluster);
     }
@@ -103,7 +105,13 @@ final class RivalWriters {
     }
 
     private void start(CopiedSource source) {
-        add(source);
+        if (random.nextInt(3) == 0) {
+            SimHttpCopier copier = new SimHttpCopier(cluster, source, log);
+            overHttp.add(copier);
+            hosts.add(copier.host);
+        } else {
+            add(source);
+        }
     }
 
     private SimCopier add(CopiedSource source) {

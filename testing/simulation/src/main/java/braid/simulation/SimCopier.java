@@ -6,8 +6,7 @@ import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.link.Futures;
 import braid.model.BraidException;
-import braid.model.ErrorCode;
-import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.simulation.CopiedSource.Opened;
 import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.util.List;
@@ -15,10 +14,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A program that copies a source with a named writer, as the manual says: from the checkpoint, or after a loss from the start. */
+/** A program that copies a source with the library's named writer. */
 final class SimCopier {
-    private static final String NAME = "copier";
-
     final SimHost host;
     private final SimCluster cluster;
     private final RandomGenerator random;
@@ -71,18 +68,17 @@ final class SimCopier {
         if (retired) {
             return;
         }
-        Consumer<NamedWriter> judge = source.onOpening();
+        Consumer<Opened> judge = source.onOpening();
         Futures.whenDone(
                 host.loop(),
-                client.openNamedWriter(NAME),
+                client.openNamedWriter(CopiedSource.WRITER),
                 opened -> {
-                    judge.accept(opened);
+                    Opened found = new Opened(opened.epoch(), opened.hasLostHistory(), opened.lastCheckpoint().orElse(null));
+judge.accept(found);
                     writer = opened;
                     lastSavedAskedAt = Long.MIN_VALUE;
                     checkpointed = -1;
-                    next = opened.hasLostHistory()
-                            ? 0
-                            : opened.lastCheckpoint().map(SimCopier::countIn).orElse(0);
+                    next = found.start();
                     log.accept("%s has epoch %d, and starts at %d".formatted(host, opened.epoch(), next));
                     copy(opened);
                 },
@@ -90,10 +86,6 @@ final class SimCopier {
                     check(refusal.isRetryable(), "A name could not be opened", refusal);
                     open();
                 });
-    }
-
-    static int countIn(Checkpoint checkpoint) {
-        return Integer.parseInt(checkpoint.state().text());
     }
 
     private void copy(NamedWriter own) {
@@ -117,7 +109,7 @@ final class SimCopier {
     private void checkpoint(NamedWriter own, int count) {
         checkpointed = count;
         long askedAt = cluster.world.nowMicros();
-        Runnable judge = source.onCheckpointing(own, count);
+        Runnable judge = source.onCheckpointing(own.epoch(), count);
         Futures.whenDone(
                 host.loop(),
                 own.checkpoint(Bytes.utf8("" + count)),
@@ -135,11 +127,7 @@ final class SimCopier {
         }
         writer = null;
         log.accept(host + " is told " + why.code() + ": " + why.getMessage());
-        boolean isForALoss = why.code() == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null;
-        boolean isPassing = isForALoss || why.isRetryable();
-        check(isPassing || why.code() == ErrorCode.FENCED, "A named writer was refused", why);
-        // An open that its caller has given up may still fence the last program, so that one always comes back.
-        if (isPassing || source.isEnding() || random.nextInt(3) == 0) {
+        if (source.comesBackAfter(why.code())) {
             host.loop().schedule(random.nextLong(500_000), this::open);
         }
     }
