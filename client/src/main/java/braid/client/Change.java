@@ -34,6 +34,11 @@ public record Change(
         return value == null;
     }
 
+    /** Returns whether this is a row of a snapshot. Its stamp and its time are then the snapshot's. */
+    public boolean isInSnapshot() {
+        return cursor.isInSnapshot();
+    }
+
     public String keyText() {
         return key.text();
     }
