@@ -61,8 +61,9 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add(HttpMethod.POST, "/v1/tables/{table}/changes", this::write, "writer", "number", "ignore_table");
+        routes.add(HttpMethod.POST, "/v1/tables/{table}/changes", this::write, "writer", "number", "ignore_table", "as", "epoch", "after", "state");
         routes.add(HttpMethod.POST, "/v1/tables/{table}/writers", this::createWriter);
+        NamedWriterRoutes.addTo(routes, site);
     }
 
     private void write(Exchange exchange) throws IOException {
@@ -106,17 +107,23 @@ final class WriteRoutes {
             long patienceMicros)
             throws IOException {
         boolean ignoreTable = exchange.parameter("ignore_table", Values::flag).orElse(false);
-        List<ChangeInput> changes = ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES);
+        Optional<NamedWrite> named = NamedWrite.of(site, exchange);
+        List<ChangeInput> changes = ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES, named.isPresent());
+        named.ifPresent(write -> write.check(changes));
         if (changes.isEmpty()) {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
         }
         Authenticator.Way way = wayOf(exchange, body);
-        WriteScope errand = startErrand(exchange, writer.isPresent());
-        CompletableFuture<BodyWrite.Outcome> saved = writer.isPresent()
-                ? writeOnce(
-                        exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
-                : writePlainly(exchange, way.plain(), patienceMicros, errand, changes);
+        WriteScope errand = startErrand(exchange, writer.isPresent() || named.isPresent());
+        int count = changes.size();
+        CompletableFuture<?> saved = named.isPresent()
+                ? lookUp(exchange, patienceMicros)
+                        .thenComposeAsync(table -> named.get().save(table, changes, part -> way.plain().save(errand, part)), site.loop)
+                : (writer.isPresent()
+                        ? writeOnce(exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
+                        : writePlainly(exchange, way.plain(), patienceMicros, errand, changes))
+                        .thenApply(outcome -> answer(exchange.name(), count, outcome, writer));
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
                 .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
@@ -125,9 +132,7 @@ final class WriteRoutes {
         exchange.onEnd(() -> {
             var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
         });
-        int count = changes.size();
-        exchange.reply(
-                HttpResponseStatus.OK, saved.thenApply(outcome -> answer(exchange.name(), count, outcome, writer)));
+        exchange.reply(HttpResponseStatus.OK, saved);
     }
 
     private static Written answer(String table, int count, BodyWrite.Outcome outcome, Optional<WriterId> writer) {
@@ -161,20 +166,20 @@ final class WriteRoutes {
             long patienceMicros,
             WriteScope errand,
             List<ChangeInput> changes) {
+        return lookUp(exchange, patienceMicros).thenComposeAsync(table -> new BodyWrite(site.context, table, changes)
+                                    .save((part, index) -> sessions.save(errand, part)), site.loop);
+    }
+
+    /** Finds the table, and limits the time of the whole request. */
+    private CompletableFuture<Feed> lookUp(Exchange exchange, long patienceMicros) {
         exchange.after(patienceMicros, () -> {
             throw new BraidException(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.");
         });
         Map<String, Long> known = exchange.bearer().tables();
         return exchange.client()
-                .call(new Describe(exchange.name(), true, known.getOrDefault(exchange.name(), 0L)))
-                .thenComposeAsync(
-                        found -> {
+                .call(new Describe(exchange.name(), true, known.getOrDefault(exchange.name(), 0L))).thenApplyAsync(found -> {
                             requireTable(found.feed());
-                            known.put(exchange.name(), found.feed().identity());
-                            return new BodyWrite(site.context, found.feed(), changes)
-                                    .save((part, index) -> sessions.save(errand, part));
-                        },
-                        site.loop);
+                            known.put(exchange.name(), found.feed().identity()); return found.feed(); }, site.loop);
     }
 
     private CompletableFuture<BodyWrite.Outcome> writeOnce(

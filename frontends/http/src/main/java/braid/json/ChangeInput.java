@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change that is to be written, and is within the limits. It is held in {@link ChangeFormat}, since as objects its
  * headers could take fifty times the memory.
+ *
+ * @param position in the source of a named writer
  */
-public record ChangeInput(Bytes encoded, @Nullable Salvaged salvaged) {
+public record ChangeInput(Bytes encoded, @Nullable Salvaged salvaged, @Nullable Bytes position) {
+    ChangeInput(Bytes encoded, @Nullable Salvaged salvaged) {
+        this(encoded, salvaged, null);
+    }
+
     /** A delete has no value. */
     public ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers) {
         this(encode(key, value, headers), null);

@@ -27,6 +27,7 @@ public final class ChangeLines {
     private final byte[] buffer = new byte[16 << 10];
     private final ByteWriter line = new ByteWriter();
     private @Nullable Table pinned;
+    private boolean positioned;
     private int position;
     private int limit;
     private long number;
@@ -39,11 +40,18 @@ public final class ChangeLines {
 
     /** Reads a text that is in memory. It may also be one change that is spread over several lines. Salvaged changes are refused. */
     public static List<ChangeInput> readAll(Bytes text, @Nullable String table, int most) throws IOException {
+        return readAll(text, table, most, false);
+    }
+
+    /** Does the same. Either every change has a position, or none. */
+    public static List<ChangeInput> readAll(Bytes text, @Nullable String table, int most, boolean positioned)
+            throws IOException {
         if (isOneDocument(text)) {
-            return List.of(unlessSalvaged(ChangeParser.parse(Json.text(text), table)));
+            return List.of(unlessSalvaged(parse(Json.text(text), table, positioned)));
         }
         ChangeLines lines =
                 new ChangeLines(new ByteArrayInputStream(text.array(), text.offset(), text.length()), table);
+        lines.positioned = positioned;
         List<ChangeInput> changes = new ArrayList<>();
         int bytes = 0;
         for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
@@ -65,7 +73,7 @@ public final class ChangeLines {
             while (readLine()) {
                 String text = Json.text(line.view());
                 if (!text.isBlank()) {
-                    ChangeInput change = ChangeParser.parse(text, table);
+                    ChangeInput change = parse(text, table, positioned);
                     if (pinned != null) {
                         var unused = pinned.partitionOf(change.decode());
                     }
@@ -82,6 +90,16 @@ public final class ChangeLines {
     public ChangeLines placedIn(Table target) {
         pinned = target.pinned() ? target : null;
         return this;
+    }
+
+    private static ChangeInput parse(String text, @Nullable String table, boolean positioned) {
+        ChangeInput change = ChangeParser.parse(text, table);
+        if (positioned != (change.position() != null)) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    positioned ? "A named writer's change needs a \"position\"." : "Only a named writer's change has a \"position\".");
+        }
+        return change;
     }
 
     private static ChangeInput unlessSalvaged(ChangeInput change) {

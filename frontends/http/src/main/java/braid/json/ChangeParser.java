@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeParser {
     private static final String EXAMPLE = "{\"key\": \"order-17\", \"value\": \"placed\"}";
 
-    private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64");
+    private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64", "position");
 
     /** What a reader is told besides. A write checks the table, and ignores the rest unless it is of a Kafka record. */
     private static final List<String> PRINTED_FIELDS = List.of(
@@ -49,6 +49,7 @@ public final class ChangeParser {
     private @Nullable Bytes value;
     private @Nullable Long timestamp;
     private @Nullable Salvaged salvaged;
+    private @Nullable Bytes position;
     private int partition = -1;
     private boolean delete;
     private int headerCount;
@@ -103,7 +104,8 @@ public final class ChangeParser {
             throw invalid("There is no \"value\". Give one, or \"op\": \"delete\" to delete the key.");
         }
         ChangeInput change = toChange();
-        return salvaged == null ? change : withId(salvaged);
+        ChangeInput whole = salvaged == null ? change : withId(salvaged);
+        return position == null ? whole : new ChangeInput(whole.encoded(), whole.salvaged(), position);
     }
 
     /** The change itself is known to be within the limits. */
@@ -141,6 +143,7 @@ public final class ChangeParser {
             case "value" -> value = once("value", value, content());
             case "value_base64" -> value = once("value", value, base64(name));
             case "op" -> delete = isDelete(parser.getText());
+            case "position" -> position = content();
             case "headers" -> readHeaders();
             case "table" -> checkTable();
             case Salvaged.FIELD -> salvaged = Salvaged.parse(parser.getText());

@@ -6,6 +6,7 @@ import braid.model.Limits;
 import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Table;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.CheckNumber;
 import braid.wire.ByteWriter;
@@ -24,6 +25,7 @@ public final class Parts {
         private final int shard;
         private final ByteWriter changes = new ByteWriter();
         private int count;
+        private @Nullable Span span;
 
         private Part(Feed table, int shard) {
             this.table = table;
@@ -40,6 +42,11 @@ public final class Parts {
 
         public int count() {
             return count;
+        }
+
+        /** Makes this a named writer's. */
+        public void setSpan(Span named) {
+            span = named;
         }
 
         /** Appends a later part for the same shard, if that is of the same table and fits. */
@@ -62,7 +69,7 @@ public final class Parts {
         }
 
         Batch toBatch(Numbers numbers) {
-            return toBatch(numbers, changes.view());
+            return toBatch(numbers, changes.view()).spanning(span);
         }
 
         private Batch toBatch(Numbers numbers, Bytes content) {
