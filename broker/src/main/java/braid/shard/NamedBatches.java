@@ -1,5 +1,6 @@
 package braid.shard;
 
+import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
@@ -21,6 +22,8 @@ import java.util.Map;
  * by then. The block moves the mark, so no failure leaves the changes without it.
  */
 final class NamedBatches {
+    private static final int NAME_CHARS = 128;
+
     /** A mark that is in the log, and may not be applied yet. */
     private record Proposed(long term, long stamp, Bytes position) {}
 
@@ -38,6 +41,7 @@ final class NamedBatches {
     void draft(Write write, Span span) {
         WriterMarks marks = new WriterMarks(shard, catalog, span.name());
         try {
+            require(span.name().length() <= NAME_CHARS, "A writer's name has at most %d characters.", NAME_CHARS);
             Put mark = marks.moveTo(span.epoch(), span.through());
             NamedWriterProtocol.requireNext(span.after(), span.through());
             if (!span.after().equals(comingPosition(marks))) {

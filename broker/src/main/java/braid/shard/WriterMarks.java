@@ -202,7 +202,7 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
 
     private static boolean isAfter(SaveCheckpoint request, Saved last) {
         int order = NamedWriterProtocol.compare(request.checkpoint().position(), last.checkpoint.position());
-        return order > 0 || (order == 0 && request.number() > last.number);
+        return request.number() > last.number || (request.number() == last.number && order > 0);
     }
 
     private Claim require(long epoch) {

@@ -92,7 +92,7 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
     public record ResumeWriter(String name, long epoch, List<Integer> shards) implements Request<WriterFound> {}
 
     /**
-     * Does nothing if the epoch has saved one with a higher position, or with the same and a number that is not lower.
+     * Does nothing if the epoch has saved one with a higher number, or with the same and a position that is not lower.
      *
      * @param number counts an epoch's checkpoints from 1, so that a shard notices a lost one; or 0 if the sender cannot count
      */

@@ -61,7 +61,6 @@ final class CopiedSource {
     private final SimHost host;
     private final BraidClient client;
     private final LongSupplier lowestClockMillis;
-    private final long startMicros;
     private final List<Row> rows = new ArrayList<>();
     private final Map<String, Long> lengths = new HashMap<>();
     private final Set<Integer> read = new HashSet<>();
@@ -72,6 +71,8 @@ final class CopiedSource {
 
     private @Nullable Reader reader;
     private Table table;
+    private long nextAtMicros;
+    private long growsUntilMicros;
     private long highestEpoch;
     private int highestCheckpoint;
     private boolean ending;
@@ -83,12 +84,18 @@ final class CopiedSource {
         this.host = cluster.newHost("copy-reader");
         this.client = cluster.client(host);
         this.lowestClockMillis = cluster.times.watchClocks();
-        this.startMicros = cluster.world.nowMicros();
         openReader();
     }
 
+    /** The load is for a while only: with this run's tiny windows, a slow disk falls ever further behind it. */
+    void growFor(long micros) {
+        var unused = size();
+        nextAtMicros = cluster.world.nowMicros();
+        growsUntilMicros = nextAtMicros + micros;
+    }
+
     int size() {
-        while (!ending && rows.size() < (cluster.world.nowMicros() - startMicros) / MICROS_FOR_EACH) {
+        for (; !ending && nextAtMicros < Math.min(growsUntilMicros, cluster.world.nowMicros()); nextAtMicros += MICROS_FOR_EACH) {
             table = cluster.random().nextInt(6) == 0 ? cluster.pick(tables) : table;
 add(table,
                     cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
@@ -232,8 +239,8 @@ add(table,
         } catch (BraidException refusal) {
             reader = null;
             own.close();
-            onReaderEnded(refusal);
-        } catch (AssertionError broken) {
+            host.loop().execute(() -> onReaderEnded(refusal));
+        } catch (RuntimeException broken) { // The library would only end the reader.
             host.loop().fail(broken);
         }
     }

@@ -58,6 +58,7 @@ final class RivalWriters {
         world.await(cluster.operator.admin().unaligned().createFeed(CopiedSource.FEED, List.of("orders", "stock"), 2));
         cluster.await("the cluster to form", cluster::isHealthy, cluster::toString);
         CopiedSource source = new CopiedSource(cluster, tables);
+        source.growFor(STORM_MICROS);
         add(source);
 
         Faults faults = new Faults(cluster, false, hosts, log);
@@ -95,6 +96,7 @@ final class RivalWriters {
         } else {
             disaster.loseMajorityAfter(random.nextLong(STORM_MICROS / 2));
         }
+        source.growFor(STORM_MICROS);
         scatter(2, () -> start(source));
     }
 

@@ -135,6 +135,23 @@ class NamedWritersTest extends Story {
     }
 
     @Test
+    void aCheckpointKeepsItsPositionUntilChangesComeAndMayThenGoBack() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 10);
+        world.await(first.checkpoint(Bytes.EMPTY));
+        world.await(open().checkpoint(Bytes.utf8("idle")));
+        NamedWriter again = open();
+        assertThat(again.lastCheckpoint()).contains(new Checkpoint(position(9), Bytes.utf8("idle")));
+
+        world.await(again.checkpoint(Bytes.utf8("starting over")));
+        copy(again, 0, 5);
+        world.await(again.checkpoint(Bytes.utf8("half")));
+
+        assertThat(open().lastCheckpoint()).contains(new Checkpoint(position(4), Bytes.utf8("half")));
+    }
+
+    @Test
     void badInputIsRefusedAndLeavesTheWriterAtWork() {
         start(3, 2, 20, 1);
         NamedWriter own = open();
