@@ -8,6 +8,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -19,14 +20,13 @@ import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.server.Parts;
 import braid.server.Parts.Part;
 import braid.wire.Bytes;
-import braid.model.Limits;
-import java.util.concurrent.CompletionException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -48,10 +48,14 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         if (Stream.of(name, epoch, after, state).noneMatch(Optional::isPresent)) {
             return Optional.empty();
         }
-        if (name.isEmpty() || epoch.isEmpty() || after.isEmpty() || exchange.parameter("writer", text -> text).isPresent()) {
+        if (name.isEmpty()
+                || epoch.isEmpty()
+                || after.isEmpty()
+                || exchange.parameter("writer", text -> text).isPresent()) {
             throw Exchange.invalid("A named writer gives as, epoch and after, and neither writer nor number.");
         }
-        return Optional.of(new NamedWrite(site, exchange, name.get(), epoch.get(), after.get(), state.orElse(Bytes.EMPTY)));
+        return Optional.of(
+                new NamedWrite(site, exchange, name.get(), epoch.get(), after.get(), state.orElse(Bytes.EMPTY)));
     }
 
     /** Throws unless each change has a position above the one before. */
@@ -62,8 +66,9 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
             try {
                 NamedWriterProtocol.requireNext(last, position);
             } catch (BraidException bad) {
-                throw Exchange.invalid("%s \"%s\" cannot follow \"%s\". Positions are compared as text, so give numbers leading zeros."
-                        .formatted(bad.getMessage(), abridged(position), abridged(last)));
+                throw Exchange.invalid(
+                        "%s \"%s\" cannot follow \"%s\". Positions are compared as text, so give numbers leading zeros."
+                                .formatted(bad.getMessage(), abridged(position), abridged(last)));
             }
             last = position;
         }
@@ -72,8 +77,14 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
     /** Saves checked changes. {@code sender} saves one batch. */
     CompletableFuture<Written> save(Feed feed, List<ChangeInput> changes, Function<Part, CompletableFuture<?>> sender) {
         Table table = feed.tables().get(0);
-        int[] partitions = changes.stream().mapToInt(change -> table.partitionOf(change.decode())).toArray();
-        List<Integer> shards = Arrays.stream(partitions).map(table::foundingShardOf).distinct().boxed().toList();
+        int[] partitions = changes.stream()
+                .mapToInt(change -> table.partitionOf(change.decode()))
+                .toArray();
+        List<Integer> shards = Arrays.stream(partitions)
+                .map(table::foundingShardOf)
+                .distinct()
+                .boxed()
+                .toList();
         Bytes last = requireNonNull(changes.get(changes.size() - 1).position());
         SaveCheckpoint checkpoint = new SaveCheckpoint(name, epoch, 0, new Checkpoint(last, state));
         return exchange.client()
@@ -86,8 +97,13 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
 
     /** Returns how many changes were new. */
     private CompletableFuture<Integer> send(
-            Feed feed, List<ChangeInput> changes, int[] partitions, WriterFound found, Function<Part, CompletableFuture<?>> sender) {
-        Bytes checkpointed = found.checkpoint() == null ? Bytes.EMPTY : found.checkpoint().position();
+            Feed feed,
+            List<ChangeInput> changes,
+            int[] partitions,
+            WriterFound found,
+            Function<Part, CompletableFuture<?>> sender) {
+        Bytes checkpointed =
+                found.checkpoint() == null ? Bytes.EMPTY : found.checkpoint().position();
         if (NamedWriterProtocol.compare(after, checkpointed) > 0) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
@@ -102,14 +118,16 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int saved = 0;
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
-            if (!marksOf(marks, table.foundingShardOf(partitions[line])).cover(table.slotOf(partitions[line]), position)) {
+            if (!marksOf(marks, table.foundingShardOf(partitions[line]))
+                    .cover(table.slotOf(partitions[line]), position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;
             }
         }
         int count = saved;
         return Futures.all(parts.byShard().entrySet().stream()
-                        .map(shard -> sendInOrder(shard.getValue(), marksOf(marks, shard.getKey()).own(), ends, sender))
+                        .map(shard -> sendInOrder(
+                                shard.getValue(), marksOf(marks, shard.getKey()).own(), ends, sender))
                         .toList())
                 .handle((all, error) -> {
                     if (error != null) {
@@ -148,7 +166,8 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
     }
 
     private static String abridged(Bytes position) {
-        return position.slice(0, Math.min(position.length(), Limits.POSITION_BYTES)).text();
+        return position.slice(0, Math.min(position.length(), Limits.POSITION_BYTES))
+                .text();
     }
 
     private static long parseEpoch(String text) {

@@ -35,12 +35,18 @@ final class NamedWriterRoutes {
                 exchange.client()
                         .namedWriters()
                         .list()
-                        .thenApply(all -> Map.of("writers", all.stream().map(NamedWriterRoutes::viewOf).toList())));
+                        .thenApply(all -> Map.of(
+                                "writers",
+                                all.stream().map(NamedWriterRoutes::viewOf).toList())));
     }
 
     private static void drop(Exchange exchange) {
         exchange.reply(
-                OK, exchange.client().namedWriters().drop(exchange.name()).thenApply(done -> Map.of("dropped", exchange.name())));
+                OK,
+                exchange.client()
+                        .namedWriters()
+                        .drop(exchange.name())
+                        .thenApply(done -> Map.of("dropped", exchange.name())));
     }
 
     private static Map<String, Object> viewOf(WriterFound found) {

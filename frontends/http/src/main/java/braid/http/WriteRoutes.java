@@ -61,7 +61,17 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add(HttpMethod.POST, "/v1/tables/{table}/changes", this::write, "writer", "number", "ignore_table", "as", "epoch", "after", "state");
+        routes.add(
+                HttpMethod.POST,
+                "/v1/tables/{table}/changes",
+                this::write,
+                "writer",
+                "number",
+                "ignore_table",
+                "as",
+                "epoch",
+                "after",
+                "state");
         routes.add(HttpMethod.POST, "/v1/tables/{table}/writers", this::createWriter);
         NamedWriterRoutes.addTo(routes, site);
     }
@@ -108,7 +118,8 @@ final class WriteRoutes {
             throws IOException {
         boolean ignoreTable = exchange.parameter("ignore_table", Values::flag).orElse(false);
         Optional<NamedWrite> named = NamedWrite.of(site, exchange);
-        List<ChangeInput> changes = ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES, named.isPresent());
+        List<ChangeInput> changes =
+                ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES, named.isPresent());
         named.ifPresent(write -> write.check(changes));
         if (changes.isEmpty()) {
             throw Exchange.invalid(
@@ -119,10 +130,23 @@ final class WriteRoutes {
         int count = changes.size();
         CompletableFuture<?> saved = named.isPresent()
                 ? lookUp(exchange, patienceMicros)
-                        .thenComposeAsync(table -> named.get().save(table, changes, part -> way.plain().save(errand, part)), site.loop)
+                        .thenComposeAsync(
+                                table -> named.get()
+                                        .save(
+                                                table,
+                                                changes,
+                                                part -> way.plain().save(errand, part)),
+                                site.loop)
                 : (writer.isPresent()
-                        ? writeOnce(exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
-                        : writePlainly(exchange, way.plain(), patienceMicros, errand, changes))
+                                ? writeOnce(
+                                        exchange,
+                                        way.sender(),
+                                        patienceMicros,
+                                        errand,
+                                        writer.get(),
+                                        number.orElseThrow() + 1,
+                                        changes)
+                                : writePlainly(exchange, way.plain(), patienceMicros, errand, changes))
                         .thenApply(outcome -> answer(exchange.name(), count, outcome, writer));
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
@@ -166,8 +190,11 @@ final class WriteRoutes {
             long patienceMicros,
             WriteScope errand,
             List<ChangeInput> changes) {
-        return lookUp(exchange, patienceMicros).thenComposeAsync(table -> new BodyWrite(site.context, table, changes)
-                                    .save((part, index) -> sessions.save(errand, part)), site.loop);
+        return lookUp(exchange, patienceMicros)
+                .thenComposeAsync(
+                        table -> new BodyWrite(site.context, table, changes)
+                                .save((part, index) -> sessions.save(errand, part)),
+                        site.loop);
     }
 
     /** Finds the table, and limits the time of the whole request. */
@@ -177,9 +204,14 @@ final class WriteRoutes {
         });
         Map<String, Long> known = exchange.bearer().tables();
         return exchange.client()
-                .call(new Describe(exchange.name(), true, known.getOrDefault(exchange.name(), 0L))).thenApplyAsync(found -> {
+                .call(new Describe(exchange.name(), true, known.getOrDefault(exchange.name(), 0L)))
+                .thenApplyAsync(
+                        found -> {
                             requireTable(found.feed());
-                            known.put(exchange.name(), found.feed().identity()); return found.feed(); }, site.loop);
+                            known.put(exchange.name(), found.feed().identity());
+                            return found.feed();
+                        },
+                        site.loop);
     }
 
     private CompletableFuture<BodyWrite.Outcome> writeOnce(

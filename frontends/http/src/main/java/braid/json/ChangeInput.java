@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position in the source of a named writer
  */
-public record ChangeInput(Bytes encoded, @Nullable Salvaged salvaged, @Nullable Bytes position) {
+public record ChangeInput(
+        Bytes encoded,
+        @Nullable Salvaged salvaged,
+        @Nullable Bytes position) {
     ChangeInput(Bytes encoded, @Nullable Salvaged salvaged) {
         this(encoded, salvaged, null);
     }

@@ -97,7 +97,9 @@ public final class ChangeLines {
         if (positioned != (change.position() != null)) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
-                    positioned ? "A named writer's change needs a \"position\"." : "Only a named writer's change has a \"position\".");
+                    positioned
+                            ? "A named writer's change needs a \"position\"."
+                            : "Only a named writer's change has a \"position\".");
         }
         return change;
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeParser {
     private static final String EXAMPLE = "{\"key\": \"order-17\", \"value\": \"placed\"}";
 
-    private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64", "position");
+    private static final List<String> FIELDS =
+            List.of("key", "value", "op", "headers", "key_base64", "value_base64", "position");
 
     /** What a reader is told besides. A write checks the table, and ignores the rest unless it is of a Kafka record. */
     private static final List<String> PRINTED_FIELDS = List.of(

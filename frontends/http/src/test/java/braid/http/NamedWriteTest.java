@@ -28,7 +28,11 @@ final class NamedWriteTest extends FrontendFixture {
         assertThat(second.get("state").asText()).isEqualTo("to 100");
         assertThat(second.get("lost_history").asBoolean()).isFalse();
         write(curl, first, "1099", 100, 200).isRefusal(409, FENCED, "opened again");
-        assertThat(write(node(2), second.get("epoch").asText(), "1049", 50, 150).ok().get("saved").asInt()).isEqualTo(50);
+        assertThat(write(node(2), second.get("epoch").asText(), "1049", 50, 150)
+                        .ok()
+                        .get("saved")
+                        .asInt())
+                .isEqualTo(50);
 
         assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, 150));
     }
@@ -39,7 +43,8 @@ final class NamedWriteTest extends FrontendFixture {
         String body = IntStream.range(1, 5)
                 .mapToObj(i -> "{\"position\":\"" + i + "\",\"key\":\"k\",\"value\":\"" + value + "\"}\n")
                 .collect(Collectors.joining());
-        String path = changes + "?as=" + table + "&after=&epoch=" + open().get("epoch").asText();
+        String path = changes + "?as=" + table + "&after=&epoch="
+                + open().get("epoch").asText();
 
         assertThat(curl.post(path, body).ok().get("saved").asInt()).isEqualTo(4);
         assertThat(curl.post(path, body).ok().get("dropped").asInt()).isEqualTo(4);
@@ -99,7 +104,8 @@ final class NamedWriteTest extends FrontendFixture {
                 }}}}
                 """.formatted(example("java")));
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        String command = "'%s' -cp '%s' '%s' %s".formatted(java, System.getProperty("java.class.path"), program, cluster.servers());
+        String command = "'%s' -cp '%s' '%s' %s"
+                .formatted(java, System.getProperty("java.class.path"), program, cluster.servers());
         try (Script script = Script.start("sh", command, folder)) {
             script.succeeds();
         }
@@ -125,7 +131,8 @@ final class NamedWriteTest extends FrontendFixture {
         return node.post(
                 changes + "?as=" + table + "&epoch=" + epoch + "&after=" + after + "&state=to+" + to,
                 IntStream.range(from, to)
-                        .mapToObj(i -> "{\"position\":\"" + (1000 + i) + "\"," + lines(i, i + 1).substring(1))
+                        .mapToObj(i -> "{\"position\":\"" + (1000 + i) + "\","
+                                + lines(i, i + 1).substring(1))
                         .collect(Collectors.joining()));
     }
 }

@@ -95,10 +95,11 @@ final class CopiedSource {
     }
 
     int size() {
-        for (; !ending && nextAtMicros < Math.min(growsUntilMicros, cluster.world.nowMicros()); nextAtMicros += MICROS_FOR_EACH) {
+        for (;
+                !ending && nextAtMicros < Math.min(growsUntilMicros, cluster.world.nowMicros());
+                nextAtMicros += MICROS_FOR_EACH) {
             table = cluster.random().nextInt(6) == 0 ? cluster.pick(tables) : table;
-add(table,
-                    cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
+            add(table, cluster.random().nextInt(1 + cluster.random().nextInt(KEYS)));
         }
         return rows.size();
     }
@@ -138,7 +139,11 @@ add(table,
     String lineOf(int index, long epoch) {
         Row row = rows.get(index);
         return "{\"position\": \"%s\", \"key\": \"%s\", \"headers\": {\"note\": \"%s\"}, %s}"
-                .formatted(positionOf(index).text(), row.key, noteOf(index, epoch), row.isDelete ? "\"op\": \"delete\"" : "\"value\": \"value\"");
+                .formatted(
+                        positionOf(index).text(),
+                        row.key,
+                        noteOf(index, epoch),
+                        row.isDelete ? "\"op\": \"delete\"" : "\"value\": \"value\"");
     }
 
     private String noteOf(int index, long epoch) {

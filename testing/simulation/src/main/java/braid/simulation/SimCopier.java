@@ -73,8 +73,11 @@ final class SimCopier {
                 host.loop(),
                 client.openNamedWriter(CopiedSource.WRITER),
                 opened -> {
-                    Opened found = new Opened(opened.epoch(), opened.hasLostHistory(), opened.lastCheckpoint().orElse(null));
-judge.accept(found);
+                    Opened found = new Opened(
+                            opened.epoch(),
+                            opened.hasLostHistory(),
+                            opened.lastCheckpoint().orElse(null));
+                    judge.accept(found);
                     writer = opened;
                     lastSavedAskedAt = Long.MIN_VALUE;
                     checkpointed = -1;

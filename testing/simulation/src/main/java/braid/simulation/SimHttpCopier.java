@@ -46,7 +46,11 @@ final class SimHttpCopier {
             Opened found = new Opened(
                     Long.parseLong(answer.required("epoch").asText()),
                     answer.required("lost_history").asBoolean(),
-                    position.length() == 0 ? null : new Checkpoint(position, Bytes.utf8(answer.required("state").asText())));
+                    position.length() == 0
+                            ? null
+                            : new Checkpoint(
+                                    position,
+                                    Bytes.utf8(answer.required("state").asText())));
             judge.accept(found);
             log.accept("%s has epoch %d, and starts at %d".formatted(host, found.epoch(), found.start()));
             copy(found.epoch(), found.start());
@@ -67,7 +71,8 @@ final class SimHttpCopier {
         Runnable judge = source.onCheckpointing(epoch, end);
         String after = first == 0 ? "" : CopiedSource.positionOf(first - 1).text();
         http.call(
-                "POST /v1/tables/" + source.tableOf(first) + "/changes?as=" + CopiedSource.WRITER + "&epoch=" + epoch + "&after=" + after + "&state=" + end,
+                "POST /v1/tables/" + source.tableOf(first) + "/changes?as=" + CopiedSource.WRITER + "&epoch=" + epoch
+                        + "&after=" + after + "&state=" + end,
                 String.join("\n", lines),
                 answer -> {
                     ErrorCode error = SimHttp.errorIn(answer);
