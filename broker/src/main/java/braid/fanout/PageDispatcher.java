@@ -70,9 +70,9 @@ final class PageDispatcher {
             return;
         }
         due.add(flow);
-        if (clientLinks >= LINKS_WORTH_WAITING) {
+        if (clientLinks >= LINKS_WORTH_WAITING && page.changes() > 0) { // Empty pages keep to no round.
             gather.heard(flow);
-        } else {
+        } else if (!gather.isPending()) {
             gather.flushSoon();
         }
     }

@@ -14,7 +14,8 @@ class PageBatchTest extends Story {
     private static final int TICK_MICROS = 20_000;
     private static final int ROUNDS = 40;
 
-    private final List<Deliver> received = new ArrayList<>();
+    /** How many pages each message had. */
+    private final List<Integer> received = new ArrayList<>();
 
     @Test
     void theStreamsOfOneShardComeInOneMessage() {
@@ -23,7 +24,7 @@ class PageBatchTest extends Story {
 
         assertThat(received)
                 .hasSizeBetween(ROUNDS - 1, ROUNDS + 1)
-                .allMatch(deliver -> deliver.pages().size() == 2);
+                .containsOnly(2);
     }
 
     @Test
@@ -34,21 +35,21 @@ class PageBatchTest extends Story {
 
         assertThat(received)
                 .hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2)
-                .allMatch(deliver -> deliver.pages().size() == 1);
+                .containsOnly(1);
     }
 
     @Test
     void aRelayWithManyReadersWaitsForTheRestOfTheRound() {
         start(new Plan(9, 3, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS, SMALL)), 30, 3);
         for (int other = 0; other < 7; other++) {
-            reader(0, 1).via(followerOf(2)).open();
+            team().via(followerOf(2)).open();
         }
         readAndWrite(
                 followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
 
         assertThat(received)
                 .hasSizeBetween(ROUNDS - 1, ROUNDS + 1)
-                .allMatch(deliver -> deliver.pages().size() == 2);
+                .containsOnly(2);
     }
 
     /** Writes to two streams in each round. Pages from the late nodes reach the relay a millisecond after the others. */
@@ -57,7 +58,7 @@ class PageBatchTest extends Story {
         SimReader worker = reader(0, 1).via(relay).open();
         network.intercept((from, to, envelope, wire) -> {
             if (envelope.message() instanceof Deliver deliver && to.equals(worker.host.name())) {
-                received.add(deliver);
+                received.add(deliver.pages().size());
             }
             wire.accept(envelope, envelope.message() instanceof Deliver && late.contains(from) ? 1_000 : 0);
         });
