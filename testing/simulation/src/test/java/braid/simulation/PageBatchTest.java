@@ -22,9 +22,7 @@ class PageBatchTest extends Story {
         start(new Plan(3, 1, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS, SMALL)), 30, 3);
         readAndWrite(followerOf(0), List.of());
 
-        assertThat(received)
-                .hasSizeBetween(ROUNDS - 1, ROUNDS + 1)
-                .containsOnly(2);
+        assertThat(received).hasSizeBetween(ROUNDS - 1, ROUNDS + 1).containsOnly(2);
     }
 
     @Test
@@ -33,9 +31,7 @@ class PageBatchTest extends Story {
         readAndWrite(
                 followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
 
-        assertThat(received)
-                .hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2)
-                .containsOnly(1);
+        assertThat(received).hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2).containsOnly(1);
     }
 
     @Test
@@ -47,9 +43,7 @@ class PageBatchTest extends Story {
         readAndWrite(
                 followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
 
-        assertThat(received)
-                .hasSizeBetween(ROUNDS - 1, ROUNDS + 1)
-                .containsOnly(2);
+        assertThat(received).hasSizeBetween(ROUNDS - 1, ROUNDS + 1).containsOnly(2);
     }
 
     /** Writes to two streams in each round. Pages from the late nodes reach the relay a millisecond after the others. */
