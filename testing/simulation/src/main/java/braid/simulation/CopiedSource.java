@@ -113,6 +113,7 @@ final class CopiedSource {
     }
 
     void stopGrowing() {
+        var unused = size();
         ending = true;
     }
 

@@ -17,6 +17,10 @@ final class SimHttpCopier {
     final SimHost host;
     private final SimCluster cluster;
     private final SimHttp http;
+
+    /** Sends some requests a second time, while the first copy is under way. */
+    private final SimHttp impatientProxy;
+
     private final CopiedSource source;
     private final Consumer<String> log;
     private boolean retired;
@@ -26,6 +30,7 @@ final class SimHttpCopier {
         this.source = source;
         this.log = log;
         this.http = new SimHttp(cluster, "http-copier");
+        this.impatientProxy = new SimHttp(cluster, "proxy");
         this.host = http.host;
         host.loop().execute(this::open);
     }
@@ -70,10 +75,13 @@ final class SimHttpCopier {
         int end = first + lines.size();
         Runnable judge = source.onCheckpointing(epoch, end);
         String after = first == 0 ? "" : CopiedSource.positionOf(first - 1).text();
-        http.call(
-                "POST /v1/tables/" + source.tableOf(first) + "/changes?as=" + CopiedSource.WRITER + "&epoch=" + epoch
-                        + "&after=" + after + "&state=" + end,
-                String.join("\n", lines),
+        String request = "POST /v1/tables/" + source.tableOf(first) + "/changes?as=" + CopiedSource.WRITER + "&epoch=" + epoch
+                        + "&after=" + after + "&state=" + end;
+        String body = String.join("\n", lines);
+        if (cluster.random().nextInt(4) == 0) {
+            impatientProxy.attempt(request, body, ignored -> {});
+        }
+        http.call(request, body,
                 answer -> {
                     ErrorCode error = SimHttp.errorIn(answer);
                     if (error == null) {
