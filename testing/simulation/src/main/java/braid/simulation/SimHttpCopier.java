@@ -75,23 +75,22 @@ final class SimHttpCopier {
         int end = first + lines.size();
         Runnable judge = source.onCheckpointing(epoch, end);
         String after = first == 0 ? "" : CopiedSource.positionOf(first - 1).text();
-        String request = "POST /v1/tables/" + source.tableOf(first) + "/changes?as=" + CopiedSource.WRITER + "&epoch=" + epoch
-                        + "&after=" + after + "&state=" + end;
+        String request = "POST /v1/tables/" + source.tableOf(first) + "/changes?as=" + CopiedSource.WRITER + "&epoch="
+                + epoch + "&after=" + after + "&state=" + end;
         String body = String.join("\n", lines);
         if (cluster.random().nextInt(4) == 0) {
             impatientProxy.attempt(request, body, ignored -> {});
         }
-        http.call(request, body,
-                answer -> {
-                    ErrorCode error = SimHttp.errorIn(answer);
-                    if (error == null) {
-                        check(countIn(answer) == lines.size(), "An answer does not account for every line", answer);
-                        judge.run();
-                        copy(epoch, end);
-                    } else {
-                        onEnded(error, answer);
-                    }
-                });
+        http.call(request, body, answer -> {
+            ErrorCode error = SimHttp.errorIn(answer);
+            if (error == null) {
+                check(countIn(answer) == lines.size(), "An answer does not account for every line", answer);
+                judge.run();
+                copy(epoch, end);
+            } else {
+                onEnded(error, answer);
+            }
+        });
     }
 
     private static int countIn(JsonNode answer) {
