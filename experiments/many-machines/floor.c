@@ -12,10 +12,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { NAME = 32, BYTES = 8192, FILE_BYTES = 16 << 20, EVERY_MICROS = 4000, TURN = 125, PEERS = 128, UNDER_WAY = 4096 };
+enum { NAME = 32, BYTES = 8192, FILE_BYTES = 16 << 20, EVERY_MICROS = 4000, TURN = 125, PEERS = 128, UNDER_WAY = 4096, AT_ONCE = 64 };
 enum { PASS, FORK, SYNC, JOIN, END };
 enum { ROUND_TRIP, DIRECT_BOTH, DIRECT_ONE, RELAYED_BOTH, RELAYED_ONE, WAYS };
 const char *WAY_NAMES[] = {"round-trip", "direct-both", "direct-one", "relayed-both", "relayed-one"};
@@ -26,7 +27,7 @@ typedef union { Head head; char bytes[BYTES]; } Message;
 typedef struct { char name[NAME]; int socket; pthread_mutex_t lock; } Peer;
 
 Peer peers[PEERS];
-int peerCount, file, joined[UNDER_WAY];
+int peerCount, file, toOwnDisk[2], joined[UNDER_WAY];
 long fileAt;
 char *self, *port;
 pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -75,9 +76,14 @@ void sendTo(const char *name, Message *message) {
   pthread_mutex_unlock(&peer->lock);
 }
 
+int jobOf(Message *message) {
+  return message->head.stops[message->head.at].job;
+}
+
 void handle(Message *message) {
   Head *head = &message->head;
-  int job = head->stops[head->at++].job;
+  int job = jobOf(message);
+  head->at++;
   if (job == END) {
     printf("%s %ld %ld\n", WAY_NAMES[head->way], now() - head->due, head->syncMicros);
     return;
@@ -85,19 +91,29 @@ void handle(Message *message) {
   if (job == FORK) {
     joined[head->id % UNDER_WAY] = 0;
     for (int i = 0; i < head->followers; i++) sendTo(head->follower[i], message);
+    require(write(toOwnDisk[0], message, BYTES) == BYTES, "queue");
+  } else if (job == SYNC && !strcmp(head->stops[head->at].node, self)) {
+    handle(message);
+  } else if (job != JOIN || __sync_add_and_fetch(&joined[head->id % UNDER_WAY], 1) == 2) {
+    sendTo(head->stops[head->at].node, message);
   }
-  if (job == SYNC) {
-    long began = now();
-    require(pwrite(file, message, BYTES, __sync_fetch_and_add(&fileAt, BYTES) % FILE_BYTES) == BYTES, "write");
-    require(!fdatasync(file), "sync");
-    head->syncMicros = now() - began;
-  }
-  if (job != JOIN || __sync_add_and_fetch(&joined[head->id % UNDER_WAY], 1) == 2) sendTo(head->stops[head->at].node, message);
 }
 
+// One sync serves all the messages that have arrived.
 void *readAll(void *socket) {
-  Message message;
-  while (recv((long) socket, &message, BYTES, MSG_WAITALL) == BYTES) handle(&message);
+  Message *messages = malloc(AT_ONCE * BYTES);
+  while (recv((long) socket, messages, BYTES, MSG_WAITALL) == BYTES) {
+    int count = 1, waiting;
+    if (jobOf(messages) == SYNC) {
+      while (count < AT_ONCE && !ioctl((long) socket, FIONREAD, &waiting) && waiting >= BYTES)
+        recv((long) socket, messages + count++, BYTES, MSG_WAITALL);
+      long began = now(), bytes = count * BYTES;
+      require(pwrite(file, messages, bytes, __sync_fetch_and_add(&fileAt, bytes) % (FILE_BYTES - AT_ONCE * BYTES)) == bytes, "write");
+      require(!fdatasync(file), "sync");
+      for (int i = 0; i < count; i++) messages[i].head.syncMicros = now() - began;
+    }
+    for (int i = 0; i < count; i++) handle(messages + i);
+  }
   return NULL;
 }
 
@@ -138,11 +154,13 @@ int main(int count, char **words) {
   require(count == 6 || count == 10, "see the head of floor.c");
   self = words[2];
   port = words[3];
+  pthread_t disk, acceptor;
   if (count == 6) {
     file = open(words[4], O_TMPFILE | O_RDWR, 0600);
     require(write(file, calloc(FILE_BYTES, 1), FILE_BYTES) == FILE_BYTES && !fsync(file), words[4]);
+    require(!socketpair(AF_UNIX, SOCK_STREAM, 0, toOwnDisk), "pair");
+    pthread_create(&disk, NULL, readAll, (void *) (long) toOwnDisk[1]);
   }
-  pthread_t acceptor;
   pthread_create(&acceptor, NULL, acceptAll, NULL);
   if (count == 6) sleep(atoi(words[5]));
   else drive(atoi(words[4]), words[5], words[6], words[7], words[8], words[9]);
