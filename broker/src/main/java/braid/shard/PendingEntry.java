@@ -4,6 +4,7 @@ import braid.host.ComputePool;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Piece;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
 import braid.wire.ByteWriter;
@@ -33,6 +34,9 @@ final class PendingEntry {
 
         @Nullable
         BraidException refusal;
+
+        /** What it does to its writer's mark, if that has a name and the batch was drafted as fresh. */
+        Registers.@Nullable Put mark;
 
         /** Null until it has passed the gate. */
         WriteGate.@Nullable Pass pass;
@@ -101,6 +105,7 @@ final class PendingEntry {
                 batch -> admit(inTurn.next()),
                 format,
                 jobs -> cores.runAll(jobs, helpers));
+        block = NamedBatches.mark(block, fresh);
         if (block.batches() > 0) {
             int size = block.receipts().length() + 64;
             for (Piece piece : block.pieces()) {
@@ -146,11 +151,21 @@ final class PendingEntry {
         }
     }
 
+    /** A named writer's batches follow each other even in different sessions. A collision costs only a retry. */
+    private static long chainOf(Batch batch) {
+        Span span = batch.span();
+        return span == null ? batch.session() : span.name().hashCode();
+    }
+
     private boolean admit(Write write) {
-        write.fresh = write.refusal == null && (interrupted == null || !interrupted.contains(write.batch.session()));
+        write.fresh = write.refusal == null
+                && (interrupted == null
+                        || !(interrupted.contains(write.batch.session())
+                                || interrupted.contains(chainOf(write.batch))));
         if (write.refusal != null) {
             interrupted = interrupted == null ? new LongHashSet() : interrupted;
             interrupted.add(write.batch.session());
+            interrupted.add(chainOf(write.batch));
         }
         return write.fresh;
     }

@@ -3,6 +3,8 @@ package braid.monitor;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.RetentionRules;
+import braid.compaction.CompactionProtocol.ListValueTroubles;
+import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.group.GroupProbe;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
@@ -68,7 +70,7 @@ final class Probe {
     CompletableFuture<Seen> look(int cellPartitions) {
         return cellPartitions > 0
                 ? CompletableFuture.completedFuture(traffic(cellPartitions))
-                : freeBytes().thenApply(this::health);
+                : freeBytes().thenCombine(context.peers().call(context.self(), new ListValueTroubles()), this::health);
     }
 
     CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
@@ -138,10 +140,11 @@ final class Probe {
                 List.of(),
                 false,
                 false,
-                false);
+                false,
+                List.of());
     }
 
-    private Seen health(long free) {
+    private Seen health(long free, ValueTroubles valueTroubles) {
         List<Shard> all = shards.all();
         List<String> groups = new ArrayList<>();
         List<Integer> crowded = new ArrayList<>();
@@ -165,10 +168,7 @@ final class Probe {
                         .sum(),
                 isCalm(),
                 describe(led()),
-                all.stream()
-                        .filter(shard -> !shard.logs().history().damage().isEmpty())
-                        .map(Shard::id)
-                        .toList(),
+                all.stream().filter(shards::hasDamage).map(Shard::id).toList(),
                 groups,
                 crowded,
                 List.of(),
@@ -178,7 +178,8 @@ final class Probe {
                 context.counters()
                         .rollbackSigns()
                         .isUnexplained(catalog.recoveries().size()),
-                context.counters().waitingProducers().anyLately());
+                context.counters().waitingProducers().anyLately(),
+                valueTroubles.all());
     }
 
     private boolean isCalm() {

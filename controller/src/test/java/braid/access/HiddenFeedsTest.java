@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.Admin;
 import braid.client.BraidClient;
+import braid.client.NamedWriter;
 import braid.client.Start;
 import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
@@ -44,8 +45,14 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.DropWriter;
+import braid.protocol.NamedWriterProtocol.ResumeWriter;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.TableDrop;
+import braid.protocol.WriteProtocol.Batch;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -309,6 +316,7 @@ final class HiddenFeedsTest {
                         "GetStats",
                         "WhoAmI",
                         // It needs a right for each table that it names, and this one names none.
+                        "ListKeptTables",
                         "ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",
@@ -430,6 +438,41 @@ final class HiddenFeedsTest {
     }
 
     @Test
+    void aNamedWriterNeedsTheRightToWriteItsNameAndItsTables() {
+        BraidClient owner = holderOf("a", "team", Level.WRITE, "orders*");
+        BraidClient stranger = holderOf("b", "team", Level.WRITE, "orders");
+        NamedWriter own = world.await(owner.openNamedWriter("orders.outbox"));
+        Checkpoint forged = new Checkpoint(Bytes.utf8("9"), Bytes.EMPTY);
+
+        assertThat(isForbidden(stranger.openNamedWriter("orders.outbox"))).isTrue();
+        assertThat(isForbidden(stranger.call(new ResumeWriter("orders.outbox", own.epoch(), List.of()))))
+                .isTrue();
+        assertThat(isForbidden(stranger.call(new SaveCheckpoint("orders.outbox", own.epoch(), 0, forged))))
+                .isTrue();
+        assertThat(isForbidden(stranger.call(new DropWriter("orders.outbox", own.epoch()))))
+                .isTrue();
+        assertThat(isForbidden(stranger.namedWriters().list())).isTrue();
+
+        own.put("orders", Bytes.utf8("a"), Bytes.utf8("b"), Bytes.utf8("1"));
+        world.await(own.checkpoint(Bytes.EMPTY));
+        own.put("wages", Bytes.utf8("a"), Bytes.utf8("b"), Bytes.utf8("2"));
+        assertThat(isForbidden(own.flush())).isTrue();
+    }
+
+    @Test
+    void aBatchCannotMoveTheMarkOfANameThatItsTokenMayNotWrite() {
+        Token token = new Token("b", "team", "", List.of(new Right(Level.WRITE, "orders")), false);
+        WriteAuthorizer authorizer = new WriteAuthorizer(null, token);
+        Batch plain = new Batch(0, 1, 0, 1, 0, Bytes.EMPTY, false);
+
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("orders", 1, Bytes.EMPTY, Bytes.utf8("1")))))
+                .isNull();
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("outbox", 1, Bytes.EMPTY, Bytes.utf8("1")))))
+                .extracting(BraidException::code)
+                .isEqualTo(ErrorCode.FORBIDDEN);
+    }
+
+    @Test
     void onlyAnAdminOfATableChangesItsRetentionOrDropsIt() {
         Admin reader = readerOf("wages").admin();
         RetentionChange change = world.await(admin.admin().previewRetention("wages", 1L, null));
@@ -440,6 +483,8 @@ final class HiddenFeedsTest {
         assertThat(isForbidden(reader.previewDropTable("wages"))).isTrue();
         assertThat(isForbidden(reader.dropTable(drop))).isTrue();
         assertThat(isForbidden(reader.retentionsOf(List.of("orders")))).isTrue();
+        assertThat(isForbidden(reader.tablesKeepingLatest(List.of("orders")))).isTrue();
+        assertThat(isForbidden(reader.keepLatest("wages"))).isTrue();
         assertThat(world.await(reader.retentionsOf(List.of("wages")))).containsExactly(TableRetention.DEFAULT);
     }
 }
