@@ -8,3 +8,131 @@ it has no network between the nodes, one disk, and cores to spare for every coll
 1. What is the least wait that those machines allow, with bare threads that pass a message on and sync it?
 2. Which stages and which nodes hold up the slowest 1%, and is it the collector, the compiler, the disk, the network or the host?
 3. At what load does the cluster fall behind, and what gives way first?
+
+## The first table
+
+This is Tidewell with all 60 teams and default settings, after [one message for a worker](one-frame.md) and before any change to the tick. Each column is one run, and every delivery was right.
+
+| | 48 separate servers (`937a04a1`) | 48 nodes, one machine (`0fc74ebc`) | 3 nodes, one machine (`0fc74ebc`) |
+| --- | --- | --- | --- |
+| Machines | 2 cores each, and 16 clients of 4 | 32 cores | 32 cores |
+| Warm-up + measured, s | 30 + 120, the full job | 22 + 20 | 22 + 20 |
+| Cores that the hosts withheld | **16.4 of 160** | **2.4** | 0.01 |
+| Tick, ms | 20 | 20 | 14 |
+| **Wait p50 / p99, ms** | **31.7 / 88** | **27.3 / 281** (73 in the median second) | **17.3 / 28.2** (another run: 16.2 / 29.7) |
+| **The limit** | **4.4 / 18** | p99 10 | p99 5.4 |
+| Server cores, client cores | 13.4, 8.7 | 9.7, 4.6 | 2.9, 4.0 |
+
+The hosts were busy that day, and the first two columns show it. Release 0.6.1 had 34.6 / 87 on the same servers a few minutes later, and has a p99 of 37 with 48 nodes on a quiet machine.
+
+### The limit
+
+A write must travel to a server, be synced on two, and travel to a reader: four hops and a sync. [`floor.c`](../experiments/many-machines/floor.c) does only that, with bare threads and 8 KB
+every 4 ms for each of 16 replica sets, on the same machines. It has no tick and no fan-out, so no real system will reach it. The ways took turns each half second.
+
+| Bare way, ms | p50 | p90 | p99 | p99 seven minutes later |
+| --- | --- | --- | --- | --- |
+| One sync | 0.54 | 1.1 | 7.9 | 13.8 |
+| One round trip | 2.15 | 5.1 | 13.0 | 92 |
+| **Client, leader, the quicker of two followers, client** | **4.4** | **8.5** | **18.0** | 53 |
+| The same with one follower | 5.0 | 11.8 | 29.3 | 56 |
+| With a proxy and a relay, two followers | 6.6 | 12.4 | 25.3 | 78 |
+| With those and one follower, which is Braid's way | 7.6 | 16.3 | 33.2 | 104 |
+
+So a hop costs 1.1 ms of the median and about 3 of the p99, and **the limit itself moved threefold within minutes**. A p99 of 20 ms was out of reach on these machines that day.
+A first version of the program synced once for each message, fell behind on slow disks, and gave a p99 of 300 ms with one follower. Those figures were dropped.
+
+The limits on one machine are those of an earlier working model with Tidewell's data, connections and real syncs, at ticks of 5 and 2 ms. They were not measured again.
+
+### The stages
+
+In milliseconds, from the [trace](stage-trace.md) of about 100,000 deliveries. "Slowest" is a stage's mean in the slowest 1% of them.
+
+| Until | Separate: p50 / p99 / slowest | Each machine's p50: median / 90% / last machine | Each machine's p99: the same | 48 on one: p50 / p99 / slowest | 3 on one |
+| --- | --- | --- | --- | --- | --- |
+| The proxy, with the tick | 15.4 / 37 / 21 | 15.3 / 16.0 / 16.0 | 38 / 40 / 40 | 14.5 / 76 / 77 | 8.2 / 15.7 / 15.1 |
+| The leader | 2.3 / 10 / 3.6 | 2.3 / 2.9 / 3.3 | 8 / 15 / 16 | 1.6 / 24 / 16 | 0.7 / 3.0 / 1.4 |
+| Gathered | 0.3 / 3.9 / 0.8 | 0.3 / 0.4 / 0.4 | 3.8 / 4.9 / 5.1 | 0.3 / 4.3 / 1.6 | 0.3 / 0.8 / 0.6 |
+| Encoded | 0.1 / 0.7 / 0.3 | 0.1 / 0.2 / 0.2 | 0.4 / 1.4 / 4.8 | 0.3 / 1.8 / 0.8 | 0.3 / 0.6 / 0.3 |
+| Committed and applied | 4.4 / 18 / 8.0 | 4.4 / 6.3 / 8.2 | 17 / 26 / 27 | 3.5 / 36 / 21 | 2.8 / 7.4 / 4.8 |
+| Merged | 0.3 / 10 / 2.9 | 0.2 / 0.4 / 0.4 | 10 / 13 / 16 | 0.4 / 14 / 4.9 | 0.5 / 2.3 / 0.8 |
+| The relay | 3.0 / 22 / 18 | 2.7 / 6.5 / 8.9 | 15 / 30 / 40 | 0.9 / 21 / 31 | 0.4 / 4.2 / 1.3 |
+| Sent | 0.05 / 2.0 / 2.4 | 0.04 / 0.2 / 0.2 | 1.1 / 6.4 / 18 | 1.6 / 9.0 / 3.0 | 0.4 / 4.2 / 1.6 |
+| The worker | 1.9 / 44 / **65** | 1.8 / 3.6 / 7.6 | 24 / 84 / **156** | 1.7 / 140 / **193** | 2.4 / 7.0 / 4.5 |
+| **All** | 31.9 / 90 / 121 | | | 26.8 / 257 / 348 | 17.4 / 28.3 / 30.4 |
+| Of the slowest, in collectors' pauses | 1.0 | | | 12 | 1.7 |
+
+Between machines, the bound on a clock's error was 8.6 ms for the worst single reading. Half the usual round trip is 1.1 ms.
+
+### Computing, sending, disk and waiting
+
+These are shares of a machine's cores, from the kernel's accounts for each thread ([`usage.py`](../experiments/many-machines/usage.py)), as the median machine / the 90% one. Medians do not add up to 100.
+
+| % | 16 leaders | 16 relays | 4 proxies | 11 other followers | 16 clients | 48 on one | 3 on one |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Computing: the process's own code | 11 / 16 | 8 / 10 | 11 / 14 | 5 / 6 | 9 / 14 | 28 | 16 |
+| Its system calls, for sockets and files | 6 / 7 | 8 / 10 | 5 / 7 | 3 / 5 | 4 / 5 | 7 | 3 |
+| Sending: all outside the process, mostly the network's tunnels | 18 / 24 | **36 / 40** | 22 / 32 | 7 / 9 | 23 / 26 | 3 | 1 |
+| Waiting for the host | 4 / **20** | 9 / **26** | 7 / 8 | 3 / **23** | 7 / **30** | 5 | 0 |
+| Idle, waiting for the tick or for another machine | 59 / 68 | 37 / 53 | 59 / 81 | 84 / 89 | 55 / 59 | 55 | 78 |
+| Share of the time in which the disk was busy | 18 / 26 | 21 / 33 | 8 / 12 | 10 / 22 | 0 | not measured | not measured |
+| Share of the time in which the loop waited for a core, on average | 7 | 17 | 9 | 2 | 13 | not measured | not measured |
+
+The machines mostly wait. The typical delivery spends about 10 ms waiting for the tick, and most of the rest on six hops, of which each takes about twice as long as a bare one.
+A leader's loop wakes 1,400 times a second, for 165 µs each. A leader syncs about five times in a tick, because the writers' batches straggle in.
+
+### Why the last were last
+
+**They were on slower machines.** The three clients whose hosts withheld 1.2 of their 4 cores had a p99 of 50, 84 and 156 ms in the last stage. The nine that lost under 0.3 had 10 to 28.
+Among leaders, a commit's p99 was 23 and 26 ms for the two that lost 0.4 of 2 cores, and 7 to 24 for the nine that lost under 0.1. Those losses lasted for minutes.
+
+| The stage that held up the slowest 1% | The worker | The relay | The proxy | Merged | Committed | Sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| Share | 72% | 13% | 6% | 4% | 3% | 2% |
+
+Two clients had 48% of them. The worst server, with 9%, had more work: it relayed 150 MB a second, twice the median. No fault occurred, and the collector explains 1 ms of 121.
+
+On one quiet machine the tick is the tail. Once that is short, the collector is: each of three nodes stops for 8 to 17 ms every two seconds, which is 1.5% of the time in all.
+
+### Settings that were tried there
+
+Single runs of 25 + 20 s. The withheld cores differ so much that only the medians and the stages say anything.
+
+| | p50 / p99 | Commit: p50 / slowest | Server cores | Withheld cores |
+| --- | --- | --- | --- | --- |
+| A tick of 4 ms | 24.6 / 97 | 6.0 / 21 | 18.9 | 16.5 |
+| That, and both followers get each entry at once | 27.3 / 91 | 5.3 / 11 | 19.3 | 21.5 |
+| A tick of 4 ms, and only the quick compiler | 31.1 / 150 | 6.2 / 13 | 21.3 | 18.8 |
+| Only the quick compiler | 37.4 / 109 | 5.8 / 10 | 17.7 | 18.9 |
+
+I had guessed that the collector, or the optimising compiler on two cores, made the tail. Neither does. The compiler took 0.02 cores a server.
+
+## Until it breaks
+
+The load rose every ten seconds on the same 48 servers. Both runs were ended before their readers had caught up, so **their final counts were not checked**.
+
+| Writes a second, 60 teams | 150,000 | 300,000 | 450,000 | 600,000 | 900,000 | 1,800,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Deliveries a second, millions | 9 | 18 | 27 | 35 | 34 to 41 | 31 |
+| p50 / p99 in the step's last second, ms | 35 / 100 | 35 / 83 | 60 / 221 | 170 / 3,000 | 540 / 9,200 | 1,400 / 25,000 |
+
+**The relays give way, at about 35 million deliveries or 4 GB a second.** The fullest then had 3% of their cores idle, sent 250 to 340 MB a second, and spent 0.9 of 2 cores in the network's tunnels.
+Clients still had 40% idle. Writes went on at 1.8 million a second, so slow readers did not hold up writers.
+
+| Writes offered a second, 2 teams | 750,000 | 1,500,000 | 3,000,000 | 4,500,000 | 6,000,000 | 10,500,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Saved a second, millions | 0.76 | 1.5 | 3.0 | 4.3 | 4.6 | 3.1 |
+| p50 / p99, ms | 44 / 460 | 45 / 5,300 | 1,300 / 8,500 | 2,700 / 15,000 | 4,700 / 21,000 | 22,000 / 45,000 |
+
+**Writes stop rising at 4 to 5 million a second, where the leaders' cores are full:** 1.1 for Braid, 0.5 for the tunnels and 0.3 withheld. Followers still had up to 70% idle.
+Some readers fell behind from 1.5 million, while one client lost 2.8 of its 4 cores to its host. That run left no trace, so this cause is a guess.
+Nodes were marked as slow 16 times during it. Release 0.5.0 had carried 5.4 million on quieter hosts.
+
+## What follows
+
+| Because | Do |
+| --- | --- |
+| The machines mostly wait | Shorten the tick, and leave out the proxy and the relay while there are cores for it |
+| The tail is some machines that stay slow | Let the quicker follower commit, and move roles off servers whose hosts withhold their cores |
+| Relays are the first to fill | Use more of them, and keep pages small |
+| On one machine the collector comes next | Let less survive a collection |
