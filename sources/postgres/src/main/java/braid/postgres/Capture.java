@@ -18,7 +18,7 @@ public final class Capture {
     /**
      * How the connection to the database is doing.
      *
-     * @param failure why it is not connected, if it is not
+     * @param failure why its last connection or attempt failed, unless it has connected since
      * @param heldWalBytes how much log the server keeps for the slot, as last seen
      */
     public record Status(Optional<String> failure, long heldWalBytes) {}
@@ -26,7 +26,8 @@ public final class Capture {
     private final SourceConfig source;
     private final ChangeSink sink;
     private final Backfills backfills = new Backfills();
-    private volatile @Nullable String failure = "It has not connected yet.";
+    private final FetchSizes fetchSizes = new FetchSizes();
+    private volatile @Nullable String failure;
     private volatile long heldWalBytes;
 
     public Capture(SourceConfig source, ChangeSink sink) {
@@ -34,27 +35,28 @@ public final class Capture {
         this.sink = sink;
     }
 
-    /** Prepares a new source: checks the database, makes the publication and the slot, and saves the first checkpoint. */
-    public static void create(SourceConfig source, ChangeSink sink) throws SQLException {
-        if (sink.load().isPresent()) {
-            throw SourceException.invalid("The source " + source.name() + " exists already.");
-        }
-        sink.save(History.begin(source)).join();
-    }
-
     /**
-     * Lets a source go on whose history was lost. The next capture copies every table, and the sweep at the end of each
-     * copy removes the rows whose deletes were missed. No capture of the source may be running.
+     * Begins a source's history, or another after one was lost: replaces the slot, and saves the first checkpoint. The next
+     * capture copies every table, and the sweep at the end of each copy removes the rows whose deletes were missed.
+     *
+     * @param generation higher than any before
      */
-    public static void repair(SourceConfig source, ChangeSink sink) throws SQLException {
-        sink.save(History.beginAgain(source, load(source, sink))).join();
+    public static void begin(SourceConfig source, ChangeSink sink, long generation) throws SQLException {
+        sink.save(History.begin(source, generation, sink.load())).join();
     }
 
-    /** Removes the slot and the publication, so that the server keeps no more log. No capture may be running. */
+    /** Removes the slot, so that the server keeps no more log, and the publication unless another role owns it. */
     public static void drop(SourceConfig source) throws SQLException {
-        try (Database database = Database.forQueries(source)) {
+        try (Database database = Database.takeOver(source)) {
             Slot.drop(database, source);
-            database.execute("DROP PUBLICATION IF EXISTS " + source.slot());
+            Publication.dropIfOwn(database, source);
+        }
+    }
+
+    /** Returns how much log the server keeps for a source, whether or not that is running. */
+    public static long heldWalBytes(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            return Slot.find(database, source).map(Slot::heldBytes).orElse(0L);
         }
     }
 
@@ -78,7 +80,6 @@ public final class Capture {
                 Thread.sleep(RECONNECT_MS);
             }
         } finally {
-            failure = "It has ended.";
             backfills.end();
         }
     }
@@ -94,10 +95,10 @@ public final class Capture {
     }
 
     private void runSession(Output output, Checkpoints checkpoints) throws SQLException, InterruptedException {
-        try (Database replication = Database.forReplication(source);
-                Database catalog = Database.forQueries(source);
+        try (Database catalog = Database.takeOver(source);
+                Database replication = Database.forReplication(source);
                 Database queries = Database.forQueries(source);
-                Rounds rounds = new Rounds(queries, source)) {
+                Rounds rounds = new Rounds(queries, source, fetchSizes)) {
             SlotStream stream = new SlotStream(replication, catalog, source, checkpoints.saved());
             catalog.execute("SET idle_session_timeout = 0");
             ChangeJson json = new ChangeJson(source, new ValueFormats(catalog));

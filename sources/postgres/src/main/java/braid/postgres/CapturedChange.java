@@ -1,15 +1,20 @@
 package braid.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A change of a row, or news of a whole table.
  *
- * @param table the table's {@link Table#id}
  * @param key the row's primary key, as a JSON object in UTF-8, or null if the change is about the whole table
  * @param value a JSON object in UTF-8, which {@link ChangeJson} describes
  */
-public record CapturedChange(Position position, Op op, String table, byte @Nullable [] key, byte[] value) {
+public record CapturedChange(Position position, Op op, Table definition, byte @Nullable [] key, byte[] value) {
+    public static final int MOST_BYTES = 8 << 20;
+    public static final int MOST_KEY_BYTES = 16 << 10;
+
+    private static final int KEY_BYTES_SHOWN = 200;
+
     public enum Op {
         CREATE("c"),
         UPDATE("u"),
@@ -25,13 +30,29 @@ public record CapturedChange(Position position, Op op, String table, byte @Nulla
         DEFINE("define"),
         /** The table's changes are left out from here on, for the {@code "reason"} given. A copy makes up for them. */
         SUSPEND("suspend"),
-        /** The table was dropped or renamed, or is no longer selected. */
+        /** The table was dropped or renamed, or is a partition that was attached or detached. Its rows are gone. */
         DROP("drop");
 
         final String code;
 
         Op(String code) {
             this.code = code;
+        }
+    }
+
+    /** Returns the table's {@link Table#id}. */
+    public String table() {
+        return definition.id();
+    }
+
+    void requireWithinLimits() {
+        if (key != null && (value.length > MOST_BYTES || key.length > MOST_KEY_BYTES)) {
+            throw SourceException.tooLarge("A change of the row %s of %s has %d bytes, and its key %d."
+                    .formatted(
+                            new String(key, 0, Math.min(key.length, KEY_BYTES_SHOWN), UTF_8),
+                            table(),
+                            value.length,
+                            key.length));
         }
     }
 }

@@ -85,21 +85,33 @@ final class CapturedTables {
     boolean apply(List<TableSurvey.Finding> findings) throws SQLException, InterruptedException {
         Map<String, Table> gone = new TreeMap<>(tables);
         suspended.forEach((id, suspension) -> gone.put(id, suspension.table()));
+        for (TableSurvey.Finding found : findings) {
+            gone.computeIfPresent(
+                    found.table().id(), (id, known) -> known.root().equals(found.table().root()) ? null : known);
+        }
         Map<String, Table> nowCaptured = new HashMap<>();
         Map<String, Suspension> nowSuspended = new HashMap<>();
+        for (Table table : gone.values()) {
+            // A drop deletes rows. Only a saved suspension has them copied if the table is back after a crash.
+            if (tables.containsKey(table.id())) {
+                nowSuspended.put(table.id(), new Suspension(table, table.id() + " is no longer what it was."));
+                copier.forget(table.id());
+                surveyWanted = true;
+            } else {
+                output.hand(json.drop(output.nextPlace(), table));
+            }
+        }
         for (TableSurvey.Finding found : findings) {
             Table table = found.table();
-            gone.remove(table.id());
+            if (nowSuspended.containsKey(table.id())) {
+                continue;
+            }
             if (found.problem().isPresent()) {
                 nowSuspended.put(table.id(), suspend(table, found.problem().get()));
             } else {
                 capture(table);
                 nowCaptured.put(table.id(), table);
             }
-        }
-        for (Table table : gone.values()) {
-            output.hand(json.drop(output.nextPlace(), table));
-            copier.forget(table.id());
         }
         if (nowCaptured.equals(tables) && nowSuspended.equals(suspended)) {
             return false;

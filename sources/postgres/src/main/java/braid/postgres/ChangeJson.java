@@ -60,7 +60,7 @@ final class ChangeJson {
                         out);
             }
         });
-        return new CapturedChange(place.position, op, table.id(), key, value);
+        return new CapturedChange(place.position, op, table, key, value);
     }
 
     CapturedChange sweep(Place place, Table table, Position olderThan) throws SQLException {
@@ -87,7 +87,7 @@ final class ChangeJson {
     }
 
     private CapturedChange ofTable(Place place, Op op, Table table, Fields fields) throws SQLException {
-        return new CapturedChange(place.position, op, table.id(), null, envelope(place, op, table, fields));
+        return new CapturedChange(place.position, op, table, null, envelope(place, op, table, fields));
     }
 
     private byte[] envelope(Place place, Op op, Table table, Fields fields) throws SQLException {

@@ -1,5 +1,7 @@
 package braid.postgres;
 
+import java.util.function.Predicate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +20,7 @@ import java.util.Set;
  */
 public record Checkpoint(
         Origin origin,
-        int generation,
+        long generation,
         long lsn,
         long commitMicros,
         long heardThroughMicros,
@@ -26,6 +28,42 @@ public record Checkpoint(
         Map<String, Suspension> suspended,
         Map<String, Copy> copies,
         Map<String, Set<List<String>>> rereads) {
+
+    /** Returns the same with some tables left out until the next survey, which copies them. */
+    public Checkpoint suspending(Predicate<Table> which, String reason) {
+        Map<String, Suspension> more = new HashMap<>(suspended);
+        tables.values().stream().filter(which).forEach(table -> more.put(table.id(), new Suspension(table, reason)));
+        return new Checkpoint(
+                origin,
+                generation,
+                lsn,
+                commitMicros,
+                heardThroughMicros,
+                without(tables, more.keySet()),
+                more,
+                without(copies, more.keySet()),
+                without(rereads, more.keySet()));
+    }
+
+    /** Returns a smaller one, after which the tables that have rows to reread are copied whole. */
+    public Checkpoint withCopiesForRereads() {
+        Map<String, Copy> more = new HashMap<>(copies);
+        Copy fresh = new Copy(new Position(generation, lsn, 0), List.of(), false);
+        rereads.keySet().forEach(table -> more.merge(table, fresh, (running, unused) -> running.andAgain()));
+        return new Checkpoint(
+                origin, generation, lsn, commitMicros, heardThroughMicros, tables, suspended, more, Map.of());
+    }
+
+    public Checkpoint withTables(Map<String, Table> captured) {
+        return new Checkpoint(
+                origin, generation, lsn, commitMicros, heardThroughMicros, captured, suspended, copies, rereads);
+    }
+
+    private static <T> Map<String, T> without(Map<String, T> byTable, Set<String> ids) {
+        Map<String, T> rest = new HashMap<>(byTable);
+        rest.keySet().removeAll(ids);
+        return rest;
+    }
 
     /** Which server, and which of its histories, the log's numbers belong to. */
     public record Origin(String systemId, int timeline, long publicationVersion) {}
@@ -38,5 +76,9 @@ public record Checkpoint(
      * @param after the key of the last row copied, or nothing at first
      * @param again whether another copy has to follow
      */
-    public record Copy(Position since, List<String> after, boolean again) {}
+    public record Copy(Position since, List<String> after, boolean again) {
+        Copy andAgain() {
+            return new Copy(since, after, true);
+        }
+    }
 }

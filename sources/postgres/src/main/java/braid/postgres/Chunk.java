@@ -23,7 +23,6 @@ record Chunk(List<Row> rows, boolean last) {
     static final int MOST_KEYS = 500;
 
     private static final int MOST_CHARACTERS = 8 << 20;
-    private static final int ROWS_PER_FETCH = 100;
 
     /**
      * Puts the operators of the key's index in reach for one transaction. Otherwise a type from an extension, such as
@@ -41,13 +40,28 @@ record Chunk(List<Row> rows, boolean last) {
     }
 
     /** Must be called in a transaction, or the driver would fetch all rows at once. */
-    static Chunk read(Database database, Request request) throws SQLException {
+    static Chunk read(Database database, Request request, FetchSizes sizes) throws SQLException {
+        try {
+            Chunk chunk = read(database, request, sizes.of(request.table));
+            if (request.isCopy() && chunk.rows.size() == MOST_ROWS) {
+                sizes.onSmallRows(request.table);
+            }
+            return chunk;
+        } catch (SQLException e) {
+            if (e.getCause() instanceof MessageLimit.LongAnswer) {
+                sizes.onLargeRows(request.table);
+            }
+            throw e;
+        }
+    }
+
+    private static Chunk read(Database database, Request request, int rowsPerFetch) throws SQLException {
         database.row(USE_KEY_OPERATORS, row -> true, request.table.oid());
         Layout layout = request.table.layout();
         List<String> parameters = new ArrayList<>(request.after);
         request.keys.forEach(parameters::addAll);
         try (PreparedStatement statement = database.prepare(sql(request), parameters)) {
-            statement.setFetchSize(ROWS_PER_FETCH);
+            statement.setFetchSize(rowsPerFetch);
             try (ResultSet result = statement.executeQuery()) {
                 List<Row> rows = new ArrayList<>();
                 long characters = 0;

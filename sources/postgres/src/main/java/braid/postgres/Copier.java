@@ -90,7 +90,7 @@ final class Copier {
             copies.merge(
                     table.id(),
                     new Copy(position, List.of(), false),
-                    (running, fresh) -> new Copy(running.since(), running.after(), true));
+                    (running, fresh) -> running.andAgain());
         }
     }
 

@@ -20,6 +20,8 @@ final class Database implements AutoCloseable {
     /** How long the server may take to answer. */
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    private static final Duration LOGIN_PATIENCE = Duration.ofSeconds(8);
+
     private static final String SETTINGS = """
             SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = iso_8601; SET extra_float_digits = 3;
             SET bytea_output = hex; SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off;
@@ -36,7 +38,8 @@ final class Database implements AutoCloseable {
         options.putAll(url.tls());
         options.setProperty("user", url.user());
         options.setProperty("password", source.password().read());
-        options.setProperty("ApplicationName", source.slot());
+        options.setProperty("ApplicationName", source.application());
+        options.setProperty("loginTimeout", Long.toString(LOGIN_PATIENCE.toSeconds()));
         options.setProperty("assumeMinServerVersion", "10");
         options.setProperty("binaryTransfer", "false");
         options.setProperty("socketTimeout", Long.toString(PATIENCE.toSeconds()));
@@ -45,6 +48,7 @@ final class Database implements AutoCloseable {
                 options);
         try {
             execute(SETTINGS);
+            MessageLimit.impose(connection);
         } catch (SQLException e) {
             close();
             throw e;
@@ -53,6 +57,25 @@ final class Database implements AutoCloseable {
 
     static Database forQueries(SourceConfig source) throws SQLException {
         return new Database(source, new Properties());
+    }
+
+    /**
+     * Connects for queries, and ends the source's other connections of this epoch and earlier ones. A process that is paused or
+     * cut off would otherwise keep the slot, and perhaps a lock, until the server's timeouts.
+     */
+    static Database takeOver(SourceConfig source) throws SQLException {
+        String sql = """
+                SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity
+                WHERE usename = current_user AND datname = current_database() AND pid <> pg_backend_pid()
+                    AND starts_with(application_name, ?) AND application_name COLLATE "C" <= ?""";
+        Database database = forQueries(source);
+        try {
+            database.rows(sql, row -> true, source.slot() + " ", source.application());
+            return database;
+        } catch (SQLException e) {
+            database.close();
+            throw e;
+        }
     }
 
     static Database forReplication(SourceConfig source) throws SQLException {

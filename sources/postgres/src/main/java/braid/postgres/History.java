@@ -6,8 +6,6 @@ import braid.postgres.Checkpoint.Origin;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -15,42 +13,24 @@ import java.util.Optional;
 final class History {
     private History() {}
 
-    /** Makes the publication and the slot, and returns the first checkpoint. Its first survey starts the copies. */
-    static Checkpoint begin(SourceConfig source) throws SQLException {
-        requireReady(source);
-        try (Database database = Database.forQueries(source)) {
-            if (Slot.find(database, source).isPresent()) {
-                throw new SourceException(
-                        SourceException.Kind.NOT_READY,
-                        "The slot " + source.slot() + " exists already. Give the source another name, or if nothing"
-                                + " needs that slot, run SELECT pg_drop_replication_slot('" + source.slot() + "').");
-            }
-            return start(database, source, 1, Map.of());
-        }
-    }
-
-    /** Replaces the slot. Every table counts as suspended, so each is copied, or is found to be dropped. */
-    static Checkpoint beginAgain(SourceConfig source, Checkpoint lost) throws SQLException {
-        requireReady(source);
-        Map<String, Checkpoint.Suspension> suspended = new HashMap<>(lost.suspended());
-        lost.tables()
-                .forEach((id, table) ->
-                        suspended.put(id, new Checkpoint.Suspension(table, "The source is being repaired.")));
-        try (Database database = Database.forQueries(source)) {
+    /**
+     * Makes the publication and a new slot, and returns the first checkpoint, whose first survey starts the copies. Every
+     * table of an earlier history counts as suspended, so each is copied, or is found to be dropped.
+     */
+    static Checkpoint begin(SourceConfig source, long generation, Optional<Checkpoint> earlier) throws SQLException {
+        SourceCheck.requireServer(source);
+        Map<String, Checkpoint.Suspension> suspended = earlier.map(
+                        lost -> lost.suspending(table -> true, "The source is being repaired.")
+                                .suspended())
+                .orElse(Map.of());
+        try (Database database = Database.takeOver(source)) {
             Slot.drop(database, source);
-            return start(database, source, lost.generation() + 1, suspended);
-        }
-    }
-
-    private static void requireReady(SourceConfig source) throws SQLException {
-        List<String> problems = SourceCheck.problems(source);
-        if (!problems.isEmpty()) {
-            throw new SourceException(SourceException.Kind.NOT_READY, String.join("\n", problems));
+            return start(database, source, generation, suspended);
         }
     }
 
     private static Checkpoint start(
-            Database database, SourceConfig source, int generation, Map<String, Checkpoint.Suspension> suspended)
+            Database database, SourceConfig source, long generation, Map<String, Checkpoint.Suspension> suspended)
             throws SQLException {
         // First the publication, since pgoutput fails on any change from before it existed.
         long publication = Publication.findOrCreate(database, source).version();

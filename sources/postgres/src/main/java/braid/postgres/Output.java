@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 /** Numbers the changes and hands them to the sink. It outlives connections, so a reconnect hands nothing over twice. */
 final class Output {
     private final ChangeSink sink;
-    private final int generation;
+    private final long generation;
     private Position handed = Position.BEFORE_ALL;
     private PgOutput.@Nullable Begin transaction;
     private long index;
 
-    Output(ChangeSink sink, int generation) {
+    Output(ChangeSink sink, long generation) {
         this.sink = sink;
         this.generation = generation;
     }
@@ -29,6 +29,7 @@ final class Output {
 
     void hand(CapturedChange change) throws InterruptedException {
         if (change.position().compareTo(handed) > 0) {
+            change.requireWithinLimits();
             sink.accept(change);
             handed = change.position();
         }

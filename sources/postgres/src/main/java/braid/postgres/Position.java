@@ -10,10 +10,10 @@ import java.util.HexFormat;
  * @param lsn where the commit of the change's transaction is in the log
  * @param index the change's place in that transaction
  */
-public record Position(int generation, long lsn, long index) implements Comparable<Position> {
+public record Position(long generation, long lsn, long index) implements Comparable<Position> {
     static final Position BEFORE_ALL = new Position(0, 0, 0);
 
-    private static final Comparator<Position> ORDER = Comparator.comparingInt(Position::generation)
+    private static final Comparator<Position> ORDER = Comparator.comparingLong(Position::generation)
             .thenComparingLong(Position::lsn)
             .thenComparingLong(Position::index);
 

@@ -24,7 +24,7 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
             Snapshot snapshot,
             long markerXid) {}
 
-    Result run(Database database, SourceConfig source) throws SQLException {
+    Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
         TableSurvey tables = new TableSurvey(database, source);
         Optional<List<TableSurvey.Finding>> findings = survey ? Optional.of(tables.publishAll()) : Optional.empty();
         database.connection().setAutoCommit(false);
@@ -34,7 +34,7 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
                 && tables.isCurrent(request.get().table());
         Snapshot snapshot = database.row("SELECT pg_current_snapshot()", row -> Snapshot.parse(row.getString(1)));
         Optional<Chunk> chunk = current && request.get().demand().isMetBy(snapshot)
-                ? Optional.of(Chunk.read(database, request.get()))
+                ? Optional.of(Chunk.read(database, request.get(), sizes))
                 : Optional.empty();
         String emit = "SELECT pg_current_xact_id(), pg_logical_emit_message(true, ?, ?::text)";
         long xid = database.row(emit, row -> row.getLong(1), source.slot(), marker);

@@ -17,14 +17,16 @@ final class Rounds implements AutoCloseable {
 
     private final Database database;
     private final SourceConfig source;
+    private final FetchSizes sizes;
     private final ExecutorService thread;
     private @Nullable Round round;
     private @Nullable Future<Round.Result> result;
     private @Nullable Future<?> inspection;
 
-    Rounds(Database database, SourceConfig source) throws SQLException {
+    Rounds(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
         this.database = database;
         this.source = source;
+        this.sizes = sizes;
         database.execute("SET lock_timeout = '" + LOCK_TIMEOUT + "'");
         thread = Executors.newSingleThreadExecutor(task -> new Thread(task, source.slot() + "-queries"));
     }
@@ -35,7 +37,7 @@ final class Rounds implements AutoCloseable {
 
     void start(Round next) {
         round = next;
-        result = thread.submit(() -> next.run(database, source));
+        result = thread.submit(() -> next.run(database, source, sizes));
     }
 
     boolean awaits(PgOutput.Emitted message) {

@@ -25,7 +25,7 @@ public final class SourceCheck {
                    current_setting('max_replication_slots')::int
                        > (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> ?) AS free_slot,
                    current_setting('max_wal_senders')::int
-                       > (SELECT count(*) FROM pg_stat_replication WHERE application_name <> ?) AS free_sender""";
+                       > (SELECT count(*) FROM pg_stat_replication WHERE NOT starts_with(application_name, ?)) AS free_sender""";
 
     private final SourceConfig source;
     private final List<String> problems = new ArrayList<>();
@@ -34,17 +34,43 @@ public final class SourceCheck {
         this.source = source;
     }
 
+    /** Throws unless a new source can capture all its tables, and would take no other's slot. */
+    public static void requireNew(SourceConfig source) throws SQLException {
+        requireNone(problems(source));
+        try (Database database = Database.forQueries(source)) {
+            if (Slot.find(database, source).isPresent()) {
+                requireNone(List.of("The slot " + source.slot() + " exists already. Give the source another name, or if"
+                        + " nothing needs that slot, run SELECT pg_drop_replication_slot('" + source.slot() + "')."));
+            }
+        }
+    }
+
+    /** Throws unless a capture can run. It would suspend the tables that have problems. */
+    static void requireServer(SourceConfig source) throws SQLException {
+        requireNone(problems(source, false));
+    }
+
+    private static void requireNone(List<String> problems) {
+        if (!problems.isEmpty()) {
+            throw new SourceException(SourceException.Kind.NOT_READY, String.join("\n", problems));
+        }
+    }
+
     /** Returns every problem, each with its remedy. Throws if it cannot log in. */
-    public static List<String> problems(SourceConfig source) throws SQLException {
+    static List<String> problems(SourceConfig source) throws SQLException {
+        return problems(source, true);
+    }
+
+    private static List<String> problems(SourceConfig source, boolean ofEachTable) throws SQLException {
         try (Database database = Database.forQueries(source)) {
             int version = database.connection().getMetaData().getDatabaseMajorVersion();
             if (version < OLDEST_VERSION) {
                 return List.of("The server is PostgreSQL " + version + ". Upgrade it to 14 or later.");
             }
             SourceCheck check = new SourceCheck(source);
-            check.problems.addAll(database.row(SERVER, check::ofServer, source.slot(), source.slot(), source.slot()));
+            check.problems.addAll(database.row(SERVER, check::ofServer, source.slot(), source.slot(), source.slot() + " "));
             check.checkSlot(database);
-            check.checkTables(database);
+            check.checkTables(database, ofEachTable);
             return check.problems;
         }
     }
@@ -93,12 +119,14 @@ public final class SourceCheck {
                         + " serves another database or plugin. Give the source another name."));
     }
 
-    private void checkTables(Database database) throws SQLException {
+    private void checkTables(Database database, boolean each) throws SQLException {
         Publication.find(database, source).flatMap(Publication::problem).ifPresent(problems::add);
         List<TableSurvey.Finding> tables = new TableSurvey(database, source).all();
         if (tables.isEmpty()) {
             problems.add("No table matches " + String.join(" or ", source.tables()) + ". Correct the pattern.");
         }
-        tables.forEach(table -> table.problem().ifPresent(problems::add));
+        if (each) {
+            tables.forEach(table -> table.problem().ifPresent(problems::add));
+        }
     }
 }

@@ -7,8 +7,10 @@ public final class SourceException extends RuntimeException {
         INVALID,
         /** The database's settings, rights or tables have to change. */
         NOT_READY,
-        /** The database can no longer send what follows the checkpoint. {@link Capture#repair} goes on from here. */
-        HISTORY_LOST
+        /** The database can no longer send what follows the checkpoint. {@link Capture#begin} goes on from here. */
+        HISTORY_LOST,
+        /** A row is beyond the limit. Once it is smaller or gone, {@link Capture#begin} goes on from here. */
+        TOO_LARGE
     }
 
     private final Kind kind;
@@ -22,11 +24,23 @@ public final class SourceException extends RuntimeException {
         return kind;
     }
 
+    public boolean needsRepair() {
+        return kind == Kind.HISTORY_LOST || kind == Kind.TOO_LARGE;
+    }
+
     static SourceException invalid(String message) {
         return new SourceException(Kind.INVALID, message);
     }
 
-    static SourceException historyLost(String cause) {
+    static SourceException tooLarge(String cause) {
+        return new SourceException(
+                Kind.TOO_LARGE,
+                ("%s A change may have %d bytes as JSON, and its key %d. Make the row smaller or delete it, and then repair"
+                                + " the source. Or drop the source, and add it again with that table excluded.")
+                        .formatted(cause, CapturedChange.MOST_BYTES, CapturedChange.MOST_KEY_BYTES));
+    }
+
+    public static SourceException historyLost(String cause) {
         return new SourceException(
                 Kind.HISTORY_LOST,
                 cause + " Changes may be missing. Repair the source, which copies its tables again.");

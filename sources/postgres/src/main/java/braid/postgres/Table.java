@@ -6,6 +6,7 @@ import java.util.List;
  * A table's definition, from the database's catalog.
  *
  * @param id its schema and name as SQL writes them, such as {@code public."Orders"}
+ * @param root the schema and the name of the partitioned table whose primary key covers this one, or else its own
  * @param file changes when the table is rewritten
  * @param membership changes when the table enters the publication, and is 0 while it is outside
  * @param columns all but the generated ones, which pgoutput does not send
@@ -15,6 +16,7 @@ public record Table(
         String id,
         String schema,
         String name,
+        List<String> root,
         long oid,
         long file,
         long membership,
@@ -50,6 +52,15 @@ public record Table(
             }
         }
         return rewritten || column.filledIn;
+    }
+
+    /** Returns whether a user's text is its id, or its or its root's schema and name with a dot between. */
+    public boolean isCalled(String text) {
+        return text.equals(id) || plainNames().contains(text);
+    }
+
+    List<String> plainNames() {
+        return List.of(schema + "." + name, String.join(".", root));
     }
 
     boolean looksLike(Table other) {

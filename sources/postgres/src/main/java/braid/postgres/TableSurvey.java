@@ -9,7 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 
 /** Reads the definitions of a source's tables, and keeps its publication in step with them. */
 final class TableSurvey {
@@ -19,6 +19,11 @@ final class TableSurvey {
     private static final String TABLES = """
             SELECT format('%I.%I', n.nspname, c.relname) AS id, n.nspname, c.relname, c.oid, c.relfilenode,
                    r.oid AS membership,
+                   coalesce((SELECT ARRAY[nspname, relname]::text[] FROM pg_class top
+                       JOIN pg_namespace ON pg_namespace.oid = top.relnamespace
+                       JOIN pg_index ON indrelid = top.oid AND indisprimary
+                       WHERE c.relispartition AND top.oid = pg_partition_root(c.oid)),
+                       ARRAY[n.nspname, c.relname]::text[]) AS root,
                    (SELECT coalesce(json_agg(json_build_object(
                                'number', attnum, 'name', attname, 'typeOid', atttypid::int8,
                                'type', format_type(atttypid, atttypmod), 'version', xmin::text::int8,
@@ -57,18 +62,17 @@ final class TableSurvey {
 
     private final Database database;
     private final SourceConfig source;
-    private final Pattern selected;
+    private final Predicate<List<String>> selected;
 
     TableSurvey(Database database, SourceConfig source) {
         this.database = database;
         this.source = source;
-        selected = source.tablePattern();
+        selected = source.selection();
     }
 
     List<Finding> all() throws SQLException {
         return database.rows(TABLES + " ORDER BY id", this::read, source.slot()).stream()
-                .filter(found -> selected.matcher(found.table.schema() + "." + found.table.name())
-                        .matches())
+                .filter(found -> selected.test(found.table.plainNames()))
                 .toList();
     }
 
@@ -114,6 +118,7 @@ final class TableSurvey {
                 row.getString("id"),
                 row.getString("nspname"),
                 row.getString("relname"),
+                List.of((String[]) row.getArray("root").getArray()),
                 row.getLong("oid"),
                 row.getLong("relfilenode"),
                 row.getLong("membership"),

@@ -22,7 +22,7 @@ final class CopierTest extends SourceFixture {
         sql("create table orders (shop text collate \"und-x-icu\", id int, primary key (shop, id));"
                 + "insert into orders select (array['a', 'B', 'é', '''', ''])[n % 5 + 1], n"
                 + " from generate_series(1, " + rows + ") n");
-        Capture.create(source, sink);
+        create();
         sink.watcher = change -> {
             if (change.op() == READ
                     && !sink.checkpoint().copies().get(ORDERS).after().isEmpty()) {
@@ -59,7 +59,7 @@ final class CopierTest extends SourceFixture {
     @Test
     void aWriteThatBeganBeforeItsTableWasPublishedIsNotMissed() throws Exception {
         sql("create table orders (id int primary key)");
-        Capture.create(source, sink);
+        create();
         try (Connection early = postgres.connect();
                 Statement statement = early.createStatement()) {
             statement.execute("begin; insert into orders values (1)");

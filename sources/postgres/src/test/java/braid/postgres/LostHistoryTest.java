@@ -113,7 +113,7 @@ final class LostHistoryTest extends SourceFixture {
         assertThat(sink.unsaved()).isEmpty();
 
         awaitIdleSlot();
-        Capture.repair(source, sink);
+        Capture.begin(source, sink, sink.checkpoint().generation() + 1);
         startCapture();
         assertCopied(ORDERS);
     }

@@ -28,7 +28,7 @@ final class SourceCheckTest extends SourceFixture {
                 create table "No Identity" (id int primary key); alter table "No Identity" replica identity nothing""");
 
         assertThat(SourceCheck.problems(source)).hasSize(7);
-        assertThatThrownBy(() -> Capture.create(source, sink)).hasMessageContaining("wal_level is replica");
+        assertThatThrownBy(() -> SourceCheck.requireNew(source)).hasMessageContaining("wal_level is replica");
         assertThat(postgres.query("select 1 from pg_publication")).isEmpty();
 
         runRemedies();
@@ -46,7 +46,7 @@ final class SourceCheckTest extends SourceFixture {
                 create table a (id int); create table b (id int primary key deferrable);
                 create table c (n int, id int generated always as (n + 1) stored primary key)""");
 
-        assertThatThrownBy(() -> Capture.create(source, sink))
+        assertThatThrownBy(() -> SourceCheck.requireNew(source))
                 .hasMessageContainingAll(
                         "public.a has no primary key", "public.b has a deferrable", "public.c has a generated");
     }
@@ -86,9 +86,9 @@ final class SourceCheckTest extends SourceFixture {
     @Test
     void anotherSourceOfTheSameNameDoesNotTakeTheSlotAndADropLeavesNothing() throws Exception {
         sql("create table orders (id int primary key)");
-        Capture.create(source, sink);
+        create();
 
-        assertThatThrownBy(() -> Capture.create(source, new MemorySink())).hasMessageContaining("exists already");
+        assertThatThrownBy(() -> SourceCheck.requireNew(source)).hasMessageContaining("exists already");
 
         Capture.drop(source);
         assertThat(postgres.query("select 1 from pg_publication union all select 1 from pg_replication_slots"))
@@ -98,7 +98,7 @@ final class SourceCheckTest extends SourceFixture {
     @Test
     void aWrongPasswordIsNotShownAndANewOneNeedsNoRestart() throws Exception {
         sql("create table orders (id int primary key)");
-        Capture.create(source, sink);
+        create();
         postgres.execute("alter role app password 'another'");
 
         assertThatThrownBy(() -> SourceCheck.problems(source))

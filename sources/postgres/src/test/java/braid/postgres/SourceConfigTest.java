@@ -61,9 +61,9 @@ final class SourceConfigTest {
         SourceConfig source = new SourceConfig("shop", URL, new Password.None(), List.of("shop.*", "public.a(b"));
 
         assertThat(List.of("shop.orders", "public.a(b"))
-                .allMatch(source.tablePattern().asMatchPredicate());
+                .allMatch(name -> source.selection().test(List.of(name)));
         assertThat(List.of("shops.orders", "public.a(bc"))
-                .noneMatch(source.tablePattern().asMatchPredicate());
+                .noneMatch(name -> source.selection().test(List.of(name)));
     }
 
     @Test

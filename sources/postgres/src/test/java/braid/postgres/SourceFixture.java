@@ -63,9 +63,14 @@ abstract class SourceFixture {
         postgres.execute("set role app; " + statements);
     }
 
+    void create() throws SQLException {
+        SourceCheck.requireNew(source);
+        Capture.begin(source, sink, 1);
+    }
+
     /** Creates the source, and returns once its tables are copied. */
     void follow() throws Exception {
-        Capture.create(source, sink);
+        create();
         startCapture();
         catchUp();
     }

@@ -1,0 +1,89 @@
+package braid.source;
+
+import braid.catalog.Catalog;
+import braid.catalog.Kind;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Right;
+import braid.model.Token;
+import braid.protocol.SourceProtocol.SourceSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source, as the catalog has it.
+ *
+ * @param identity the ticket of the request that added it
+ * @param beginning how its present history began
+ * @param revision drawn anew with each change that its node must act on
+ * @param tokenHash that of the secret with which its present run writes, or empty until the run has claimed it
+ */
+public record Source(
+        SourceSpec spec, long identity, Beginning beginning, Wish wish, int node, long revision, String tokenHash) {
+    static final Kind<Source> KIND = new Kind<>("source/", Source.class);
+
+    public enum Wish {
+        RUN,
+        PAUSE,
+        DROP
+    }
+
+    /**
+     * An add or a repair, after which the source has a new slot and copies its tables.
+     *
+     * @param ticket that of the request
+     * @param losses stands for the restores and forced recoveries that the cluster had been through by then
+     */
+    public record Beginning(long ticket, int losses) {
+        static Beginning now(long ticket, Catalog catalog) {
+            return new Beginning(ticket, lossesOf(catalog));
+        }
+
+        boolean precedesLossIn(Catalog catalog) {
+            return losses != lossesOf(catalog);
+        }
+
+        private static int lossesOf(Catalog catalog) {
+            return catalog.checksumOfRecovery(catalog.recoveries().size());
+        }
+    }
+
+    static List<Source> allIn(Catalog catalog) {
+        return catalog.all(KIND, "");
+    }
+
+    static Source named(String name, Catalog catalog) {
+        Source source = catalog.get(KIND, name);
+        if (source == null) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND, "There is no source named '" + name + "'. See 'braid source list'.");
+        }
+        return source;
+    }
+
+    /** Returns the token of a source's present run, which has rights on that source's tables alone. */
+    public static @Nullable Token tokenWith(String hash, Catalog catalog) {
+        return allIn(catalog).stream()
+                .filter(source -> source.tokenHash.equals(hash))
+                .map(source -> new Token(
+                        "(source " + source.name() + ")",
+                        "(source " + source.name() + ")",
+                        hash,
+                        List.of(new Right(Right.Level.ADMIN, source.spec.tableNamed("*"))),
+                        false))
+                .findAny()
+                .orElse(null);
+    }
+
+    public String name() {
+        return spec.name();
+    }
+
+    Source revised(Beginning begun, Wish wished, int holder, long drawn) {
+        return new Source(spec, identity, begun, wished, holder, drawn, "");
+    }
+
+    Source claimedWith(String hash) {
+        return new Source(spec, identity, beginning, wish, node, revision, hash);
+    }
+}

@@ -1,0 +1,199 @@
+package braid.source;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.SourceProtocol.AddSource;
+import braid.protocol.SourceProtocol.DropSource;
+import braid.protocol.SourceProtocol.SourceProgress;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.protocol.SourceProtocol.SourceState;
+import braid.protocol.SourceProtocol.SteerSource;
+import braid.protocol.SourceProtocol.Steering;
+import braid.source.Source.Beginning;
+import braid.source.Source.Wish;
+import braid.source.SourceNodeProtocol.CheckNewSource;
+import braid.source.SourceNodeProtocol.ClaimSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** On the catalog's leader: adds, pauses, resumes, repairs and drops sources. */
+public final class SourceEditor {
+    static final int MOST_SOURCES = 64;
+
+    /** A database must accept one node and another to fail over to. So many are tried for that. */
+    private static final int NODES_CHECKED = 3;
+
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final Editor editor;
+    private final SourceStatuses statuses;
+    private final SourcePlacer placer;
+
+    public SourceEditor(NodeContext context, Editor editor) {
+        this.context = context;
+        this.catalog = context.catalog();
+        this.editor = editor;
+        this.statuses = new SourceStatuses(context);
+        this.placer = new SourcePlacer(context, editor, statuses);
+    }
+
+    public void start() {
+        editor.serve(AddSource.class, this::add);
+        editor.serve(SteerSource.class, this::steer);
+        editor.serve(DropSource.class, this::drop);
+        editor.serve(ClaimSource.class, claim -> editor.edit(draft -> claim(draft, claim)));
+        statuses.serve();
+        placer.start();
+    }
+
+    /** A repeat may find the slot that its first attempt has led to, so the check's verdict counts only for a new name. */
+    private CompletableFuture<Done> add(AddSource add) {
+        SourceSpec spec = add.spec();
+        spec.validate();
+        CompletableFuture<Integer> checked = catalog.get(Source.KIND, spec.name()) == null
+                ? findNodeFor(spec)
+                : Futures.refused(ErrorCode.BUSY, "The name '" + spec.name() + "' is just being given up.");
+        return checked.handle((node, refusal) -> checked)
+                .thenCompose(done -> editor.order(subject(spec.name()), add.ticket(), draft -> add(draft, add, done)));
+    }
+
+    private void add(Draft draft, AddSource add, CompletableFuture<Integer> checkedNode) {
+        String name = add.spec().name();
+        Source existing = catalog.get(Source.KIND, name);
+        if (existing != null && existing.identity() != add.ticket()) {
+            throw new BraidException(ErrorCode.ALREADY_EXISTS, "There is already a source named '" + name + "'.");
+        } else if (existing != null) {
+            return;
+        } else if (Source.allIn(catalog).size() >= MOST_SOURCES) {
+            throw new BraidException(ErrorCode.TOO_LARGE, "A cluster has at most " + MOST_SOURCES + " sources.");
+        }
+        Beginning beginning = Beginning.now(add.ticket(), catalog);
+        draft.put(
+                Source.KIND,
+                name,
+                new Source(add.spec(), add.ticket(), beginning, Wish.RUN, checkedNode.join(), draw(), ""));
+    }
+
+    private CompletableFuture<Integer> findNodeFor(SourceSpec spec) {
+        List<Integer> nodes = placer.candidates().limit(NODES_CHECKED).toList();
+        if (nodes.isEmpty()) {
+            return Futures.refused(ErrorCode.UNAVAILABLE, "No node can take a source now. See 'braid cluster status'.");
+        }
+        List<CompletableFuture<Integer>> checks = nodes.stream()
+                .map(node ->
+                        context.peers().call(node, new CheckNewSource(spec)).thenApply(done -> node))
+                .toList();
+        return Futures.all(checks).handle((all, refusal) -> checks).thenCompose(SourceEditor::firstOfEnough);
+    }
+
+    private static CompletableFuture<Integer> firstOfEnough(List<CompletableFuture<Integer>> checks) {
+        boolean enough =
+                checks.stream().filter(check -> !check.isCompletedExceptionally()).count()
+                        >= Math.min(2, checks.size());
+        return checks.stream()
+                .filter(check -> check.isCompletedExceptionally() != enough)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private CompletableFuture<Done> steer(SteerSource steer) {
+        CompletableFuture<?> allowed = steer.steering() == Steering.REPAIR
+                ? catalog.refresh().thenCompose(fresh -> requireNeedOfRepair(steer))
+                : completedFuture(null);
+        return allowed.thenCompose(
+                yes -> editor.order(subject(steer.name()), steer.ticket(), draft -> steer(draft, steer)));
+    }
+
+    /** A repair gives up the changes that wait in the slot, so a source that can still send them gets none. */
+    private CompletableFuture<?> requireNeedOfRepair(SteerSource repair) {
+        Source source = Source.named(repair.name(), catalog);
+        if (source.beginning().ticket() == repair.ticket()) {
+            return completedFuture(null);
+        }
+        return statuses.progressOf(source, false).thenAccept(progress -> {
+            if (progress.state() == SourceState.STARTING || progress.state() == SourceState.UNREACHABLE) {
+                throw new BraidException(ErrorCode.BUSY, "Source '" + source.name() + "' is starting.", 100);
+            } else if (progress.state() != SourceState.NEEDS_REPAIR) {
+                throw new BraidException(
+                        ErrorCode.CONFLICT,
+                        "Source '%s' has not asked for a repair. To copy tables again, use 'braid source backfill'."
+                                .formatted(source.name()));
+            }
+        });
+    }
+
+    private void steer(Draft draft, SteerSource steer) {
+        Source source = Source.named(steer.name(), catalog);
+        if (source.wish() == Wish.DROP) {
+            throw new BraidException(ErrorCode.CONFLICT, "Source '" + source.name() + "' is being dropped.");
+        }
+        boolean begins = steer.steering() == Steering.REPAIR && source.beginning().ticket() != steer.ticket();
+        revise(
+                draft,
+                source,
+                begins ? Beginning.now(steer.ticket(), catalog) : source.beginning(),
+                steer.steering() == Steering.PAUSE ? Wish.PAUSE : Wish.RUN);
+    }
+
+    private CompletableFuture<Done> drop(DropSource drop) {
+        return editor.decide(draft -> {
+                    Source source = catalog.get(Source.KIND, drop.name());
+                    if (source == null || source.identity() != drop.identity()) {
+                        return List.<Source>of();
+                    }
+                    editor.orders().close(draft, subject(source.name()));
+                    if (drop.leaveSlot()) {
+                        draft.remove(Source.KIND, source.name());
+                        return List.<Source>of();
+                    }
+                    return List.of(revise(draft, source, source.beginning(), Wish.DROP));
+                })
+                .thenCompose(left -> left.isEmpty()
+                        ? completedFuture(new Done())
+                        : statuses.progressOf(left.get(0), false).thenCompose(SourceEditor::notDroppedYet));
+    }
+
+    private static CompletableFuture<Done> notDroppedYet(SourceProgress progress) {
+        return CompletableFuture.failedFuture(
+                progress.state() == SourceState.FAILING
+                        ? new BraidException(
+                                ErrorCode.CONFLICT,
+                                "The source has stopped, and will be dropped once its slot can be removed: "
+                                        + progress.problem() + " To leave the slot in the database, add --leave-slot.")
+                        : new BraidException(ErrorCode.BUSY, "The source's slot is being removed.", 200));
+    }
+
+    private Source revise(Draft draft, Source source, Beginning beginning, Wish wish) {
+        if (beginning.equals(source.beginning()) && wish == source.wish()) {
+            return source;
+        }
+        Source revised = source.revised(beginning, wish, source.node(), draw());
+        draft.put(Source.KIND, source.name(), revised);
+        return revised;
+    }
+
+    private void claim(Draft draft, ClaimSource claim) {
+        Source source = Source.named(claim.name(), catalog);
+        if (source.revision() != claim.revision()) {
+            throw new BraidException(ErrorCode.FENCED, "The source has been changed or moved.");
+        } else if (!source.tokenHash().equals(claim.tokenHash())) {
+            draft.put(Source.KIND, source.name(), source.claimedWith(claim.tokenHash()));
+        }
+    }
+
+    private long draw() {
+        return context.loop().random().nextLong();
+    }
+
+    private static String subject(String name) {
+        return "source '" + name + "'";
+    }
+}

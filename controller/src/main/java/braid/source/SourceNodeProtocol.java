@@ -1,0 +1,38 @@
+package braid.source;
+
+import braid.catalog.Catalog;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.peer.ToShard;
+import braid.protocol.SourceProtocol.SourceProgress;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+
+/** What nodes tell one another about sources. Tags 1590 to 1609. */
+public final class SourceNodeProtocol implements Vocabulary.Protocol {
+    /** See {@link Connector#checkNew}. */
+    @Tag(1590)
+    record CheckNewSource(SourceSpec spec) implements Request<Done> {}
+
+    /** See {@link Connector#reach}. */
+    @Tag(1591)
+    record ReachDatabase(SourceSpec spec) implements Request<Done> {}
+
+    /** A node that does not run this revision yet answers that it is starting. */
+    @Tag(1592)
+    record AskRun(String name, long revision, boolean withLiveTables) implements Request<SourceProgress> {}
+
+    @Tag(1593)
+    record BackfillRun(String name, List<String> tables) implements Request<Done> {}
+
+    /** Makes a token good for a source's tables, unless the source has had another revision since. */
+    @Tag(1594)
+    record ClaimSource(String name, long revision, String tokenHash) implements ToShard<Done> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package braid.source;
+
+import braid.model.Feed;
+import java.util.stream.Collectors;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.SourceProtocol.SourceProgress;
+import braid.protocol.SourceProtocol.SourceState;
+import braid.source.SourceNodeProtocol.AskRun;
+import braid.source.SourceNodeProtocol.BackfillRun;
+import braid.source.SourceNodeProtocol.CheckNewSource;
+import braid.source.SourceNodeProtocol.ClaimSource;
+import braid.source.SourceNodeProtocol.ReachDatabase;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** On every node: keeps one run going for each source that the catalog gives to this node. */
+public final class SourceRuns {
+    private record Running(long revision, boolean afterLoss, Set<Integer> tables, Connector.Run run) {}
+
+    private final NodeContext context;
+    private final Map<String, Running> running = new TreeMap<>();
+    private @Nullable Connector connector;
+
+    public SourceRuns(NodeContext context) {
+        this.context = context;
+        context.catalog().onChange(this::follow);
+        context.dispatcher()
+                .serve(CheckNewSource.class, (link, check) -> onLoop(connector().checkNew(check.spec())));
+        context.dispatcher()
+                .serve(ReachDatabase.class, (link, reach) -> onLoop(connector().reach(reach.spec())));
+        context.dispatcher().serve(AskRun.class, (link, ask) -> completedFuture(progressOf(ask)));
+        context.dispatcher().serve(BackfillRun.class, (link, backfill) -> backfill(backfill));
+    }
+
+    /** Sets what runs this node's sources. */
+    public void runWith(Connector only) {
+        connector = only;
+        follow();
+    }
+
+    private void follow() {
+        if (connector == null) {
+            return;
+        }
+        Map<String, Running> former = new TreeMap<>(running);
+        running.clear();
+        for (Source source : Source.allIn(context.catalog())) {
+            if (source.node() == context.self()) {
+                boolean afterLoss = source.beginning().precedesLossIn(context.catalog());
+                Set<Integer> tables = tablesOf(source);
+                Running old = former.get(source.name());
+                boolean goesOn = old != null
+                        && old.revision == source.revision()
+                        && old.afterLoss == afterLoss
+                        && tables.containsAll(old.tables);
+                Connector.Run run = goesOn ? requireNonNull(former.remove(source.name())).run : start(source, afterLoss);
+                running.put(source.name(), new Running(source.revision(), afterLoss, tables, run));
+            }
+        }
+        former.values().forEach(ended -> ended.run.stop());
+    }
+
+    /** A run learns at its start which of these were dropped, and copies them again. */
+    private Set<Integer> tablesOf(Source source) {
+        return context.catalog().tables().values().stream()
+                .filter(table -> table.name().startsWith(source.spec().tableNamed("")))
+                .map(Feed::id)
+                .collect(Collectors.toSet());
+    }
+
+    private Connector.Run start(Source source, boolean afterLoss) {
+        return connector()
+                .start(
+                        source,
+                        afterLoss,
+                        hash -> completedFuture(new ClaimSource(source.name(), source.revision(), hash))
+                                .thenComposeAsync(context.leaders()::call, context.loop()));
+    }
+
+    private SourceProgress progressOf(AskRun ask) {
+        Running own = running.get(ask.name());
+        if (own == null || own.revision != ask.revision()) {
+            return SourceProgress.of(SourceState.STARTING, "");
+        }
+        SourceProgress progress = own.run.progress();
+        return ask.withLiveTables() ? progress : progress.withoutLiveTables();
+    }
+
+    private CompletableFuture<Done> backfill(BackfillRun backfill) {
+        Running own = running.get(backfill.name());
+        if (own == null) {
+            throw new BraidException(ErrorCode.BUSY, "The source is moving to another node.", 100);
+        }
+        return onLoop(own.run.backfill(backfill.tables()));
+    }
+
+    private CompletableFuture<Done> onLoop(CompletableFuture<Void> work) {
+        return work.thenApply(done -> new Done()).whenCompleteAsync((done, failure) -> {}, context.loop());
+    }
+
+    private Connector connector() {
+        if (connector == null) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT, "Node " + context.self() + " was started without a connector for databases.");
+        }
+        return connector;
+    }
+}

@@ -1,0 +1,39 @@
+package braid.server;
+
+import braid.client.BraidClient;
+import braid.host.real.NettyLoop;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The clients through which a node's sources write. They share a loop, which starts with the first. */
+final class SourceClients implements AutoCloseable {
+    private final String nodeAddress;
+    private final boolean secured;
+    private final Supplier<NettyLoop> newLoop;
+    private @Nullable NettyLoop loop;
+
+    SourceClients(String nodeAddress, boolean secured, Supplier<NettyLoop> newLoop) {
+        this.nodeAddress = nodeAddress;
+        this.secured = secured;
+        this.newLoop = newLoop;
+    }
+
+    synchronized BraidClient open(String token) {
+        if (loop == null) {
+            loop = newLoop.get();
+        }
+        return BraidClient.builder()
+                .servers(nodeAddress)
+                .token(secured ? token : "")
+                .writeBufferBytes(32 << 20)
+                .loop(loop, loop.network())
+                .build();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (loop != null) {
+            loop.close();
+        }
+    }
+}

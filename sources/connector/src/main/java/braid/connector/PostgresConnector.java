@@ -1,0 +1,105 @@
+package braid.connector;
+
+import braid.client.BraidClient;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.postgres.Capture;
+import braid.postgres.DatabaseUrl;
+import braid.postgres.Password;
+import braid.postgres.SourceCheck;
+import braid.postgres.SourceConfig;
+import braid.postgres.SourceException;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.server.ConnectorProvider;
+import braid.source.Connector;
+import braid.source.Source;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** A node's way to PostgreSQL. All that may block runs on threads of its own, of which an idle node has none. */
+public final class PostgresConnector implements Connector {
+    private static final int MOST_CHECKS = 64;
+
+    public static final class Provider implements ConnectorProvider {
+        @Override
+        public Connector open(int node, Function<String, BraidClient> clients) {
+            return new PostgresConnector(node, clients);
+        }
+    }
+
+    private interface Check {
+        void run(SourceConfig config) throws SQLException;
+    }
+
+    private final int node;
+    private final Function<String, BraidClient> clients;
+    private final Semaphore checks = new Semaphore(MOST_CHECKS);
+
+    private PostgresConnector(int node, Function<String, BraidClient> clients) {
+        this.node = node;
+        this.clients = clients;
+    }
+
+    @Override
+    public CompletableFuture<Void> checkNew(SourceSpec spec) {
+        return check(spec, SourceCheck::requireNew);
+    }
+
+    @Override
+    public CompletableFuture<Void> reach(SourceSpec spec) {
+        return check(spec, Capture::heldWalBytes);
+    }
+
+    @Override
+    public Run start(Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim) {
+        return SourceRun.start(source, afterLoss, claim, clients);
+    }
+
+    static SourceConfig configOf(SourceSpec spec, long epoch) {
+        Password password = !spec.passwordFile().isEmpty()
+                ? new Password.InFile(Path.of(spec.passwordFile()))
+                : !spec.passwordVariable().isEmpty()
+                        ? new Password.InEnvironment(spec.passwordVariable())
+                        : new Password.None();
+        return new SourceConfig(
+                spec.name(), DatabaseUrl.parse(spec.url()), password, spec.tables(), spec.excluded(), epoch);
+    }
+
+    static Thread startThread(String name, Runnable work) {
+        Thread thread = new Thread(work, name);
+        thread.setDaemon(true);
+        thread.start();
+        return thread;
+    }
+
+    private CompletableFuture<Void> check(SourceSpec spec, Check check) {
+        SourceConfig config;
+        try {
+            config = configOf(spec, SourceConfig.LAST_EPOCH);
+        } catch (SourceException | InvalidPathException wrong) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, String.valueOf(wrong.getMessage()));
+        }
+        if (!checks.tryAcquire()) {
+            throw new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is checking many databases.", 500);
+        }
+        return CompletableFuture.runAsync(() -> run(check, config), work -> startThread("source-check", work))
+                .whenComplete((done, failure) -> checks.release());
+    }
+
+    private void run(Check check, SourceConfig config) {
+        try {
+            check.run(config);
+        } catch (SQLException | SourceException failure) {
+            boolean answered =
+                    failure instanceof SourceException fault && fault.kind() == SourceException.Kind.NOT_READY;
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    (answered ? "The database is not ready.\n" : "Node " + node + " cannot use the database. ")
+                            + failure.getMessage());
+        }
+    }
+}

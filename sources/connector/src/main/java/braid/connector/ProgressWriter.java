@@ -1,0 +1,111 @@
+package braid.connector;
+
+import braid.client.BraidClient;
+import braid.client.NamedWriter;
+import braid.model.Feed;
+import braid.postgres.Checkpoint;
+import braid.postgres.Position;
+import braid.protocol.Arguments;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells readers, about once a second, up to which time of the database's all commits are saved. Before each record every
+ * shard is closed past the changes that it vouches for, so it follows them in the order of every feed.
+ */
+final class ProgressWriter {
+    /** Enough for one in every shard, since only the shards of the table are closed. */
+    private static final int PARTITIONS = 8192;
+
+    private static final long APART_MICROS = 900_000;
+
+    private final BraidClient client;
+    private final NamedWriter writer;
+    private final SourceSpec spec;
+    private final TargetTables targets;
+    private final Positions positions;
+    private @Nullable CompletableFuture<Checkpoint> next;
+    private long writtenThroughMicros;
+    private boolean hasUnclosedChanges = true;
+
+    ProgressWriter(BraidClient client, NamedWriter writer, SourceSpec spec, TargetTables targets, Positions positions) {
+        this.client = client;
+        this.writer = writer;
+        this.spec = spec;
+        this.targets = targets;
+        this.positions = positions;
+    }
+
+    void onChange() {
+        hasUnclosedChanges = true;
+    }
+
+    /** Begins to make a record of a checkpoint, unless one is under way or was just written. */
+    void prepare(Checkpoint checkpoint, CompletableFuture<?> saved) {
+        Feed table = table();
+        long through = checkpoint.heardThroughMicros();
+        if (next == null && through != 0 && Math.abs(through - writtenThroughMicros) >= APART_MICROS) {
+            CompletableFuture<?> closed = hasUnclosedChanges
+                    ? saved.thenCompose(done -> client.call(new Locate(table.id(), List.of(), Edge.LATEST)))
+                    : saved;
+            hasUnclosedChanges = false;
+            next = closed.thenApply(done -> checkpoint);
+        }
+    }
+
+    void writeIfReady() {
+        if (next == null || !next.isDone()) {
+            return;
+        }
+        if (next.isCompletedExceptionally()) {
+            hasUnclosedChanges = true;
+        } else {
+            write(next.join());
+        }
+        next = null;
+    }
+
+    private void write(Checkpoint checkpoint) {
+        writtenThroughMicros = checkpoint.heardThroughMicros();
+        ObjectNode key = Json.object().put("source", spec.name());
+        ObjectNode value = key.deepCopy()
+                .put(
+                        "complete_through",
+                        Instant.EPOCH
+                                .plus(writtenThroughMicros, ChronoUnit.MICROS)
+                                .toString());
+        incompleteIn(checkpoint).forEach(value.putArray("except")::add);
+        // The checkpoint's commit ends at its LSN, and the next commit can begin there.
+        Bytes at = positions.nextAfter(new Position(checkpoint.generation(), checkpoint.lsn() - 1, 0));
+        writer.put(table().name(), Json.write(key), Json.write(value), at);
+    }
+
+    private Stream<String> incompleteIn(Checkpoint checkpoint) {
+        return Stream.concat(
+                        checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table),
+                        checkpoint.tables().values().stream()
+                                .filter(table -> checkpoint.copies().containsKey(table.id())
+                                        || checkpoint.rereads().containsKey(table.id())))
+                .map(table -> TableNames.of(spec, table))
+                .distinct()
+                .sorted();
+    }
+
+    private Feed table() {
+        Feed table = targets.prepare(TableNames.ofProgress(spec), PARTITIONS);
+        Arguments.require(
+                table.tables().get(0).partitions() >= PARTITIONS,
+                "The table '%s' was not made by a source. Drop it.",
+                table.name());
+        return table;
+    }
+}

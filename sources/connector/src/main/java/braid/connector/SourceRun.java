@@ -1,0 +1,168 @@
+package braid.connector;
+
+import static braid.connector.PostgresConnector.configOf;
+
+import braid.client.BraidClient;
+import braid.client.NamedWriter;
+import braid.host.tls.Secrets;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Token;
+import braid.postgres.Capture;
+import braid.postgres.SourceConfig;
+import braid.postgres.SourceException;
+import braid.protocol.SourceProtocol.SourceProgress;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.protocol.SourceProtocol.SourceState;
+import braid.source.Connector;
+import braid.source.Source;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does what one revision of a source wishes. After a failure it starts over from the last checkpoint, in a new epoch. */
+final class SourceRun implements Connector.Run {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceRun.class);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final Duration RETRY_AFTER_A_MOVE = Duration.ofMillis(20);
+
+    private final Source source;
+    private final SourceSpec spec;
+    private final boolean afterLoss;
+    private final Function<String, CompletableFuture<?>> claim;
+    private final Function<String, BraidClient> clients;
+    private final RunStatus status;
+    private final String secret = Secrets.newToken();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    private SourceRun(
+            Source source,
+            boolean afterLoss,
+            Function<String, CompletableFuture<?>> claim,
+            Function<String, BraidClient> clients) {
+        this.source = source;
+        this.spec = source.spec();
+        this.afterLoss = afterLoss;
+        this.claim = claim;
+        this.clients = clients;
+        this.status = new RunStatus(spec);
+    }
+
+    static SourceRun start(
+            Source source,
+            boolean afterLoss,
+            Function<String, CompletableFuture<?>> claim,
+            Function<String, BraidClient> clients) {
+        SourceRun run = new SourceRun(source, afterLoss, claim, clients);
+        Thread worker = PostgresConnector.startThread("source-" + source.name(), run::work);
+        Thread watcher = PostgresConnector.startThread("source-" + source.name() + "-slot", run.status::watchSlot);
+        var unused = run.stopped.thenRun(() -> List.of(worker, watcher).forEach(Thread::interrupt));
+        return run;
+    }
+
+    @Override
+    public SourceProgress progress() {
+        return status.progress();
+    }
+
+    @Override
+    public CompletableFuture<Void> backfill(List<String> names) {
+        Capture capture = status.runningCapture();
+        List<CompletableFuture<Void>> accepted =
+                status.tablesCalled(names).stream().map(capture::backfill).toList();
+        return Futures.all(accepted)
+                .thenAccept(all -> {})
+                .exceptionallyCompose(ended -> Futures.refused(ErrorCode.BUSY, "The source is starting over."));
+    }
+
+    @Override
+    public void stop() {
+        stopped.complete(null);
+    }
+
+    private void work() {
+        try {
+            for (Duration pause = attempt(); pause != null; pause = attempt()) {
+                Thread.sleep(pause.toMillis());
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("Source {} has left this node", spec.name());
+        }
+    }
+
+    /** Returns the pause before the next attempt, or null if none could do more. */
+    private @Nullable Duration attempt() throws InterruptedException {
+        try {
+            claim.apply(Token.hashOf(secret)).get();
+            BraidClient client = clients.apply(secret);
+            try {
+                doAsWished(client);
+                return null;
+            } finally {
+                client.abort();
+            }
+        } catch (SQLException | ExecutionException | RuntimeException failure) {
+            return stopped.isDone() ? null : after(Futures.cause(failure));
+        }
+    }
+
+    private @Nullable Duration after(Throwable failure) {
+        if (Futures.isRefusal(failure, ErrorCode.WRITER_FORGOTTEN) || Futures.isRefusal(failure, ErrorCode.FENCED)) {
+            status.set(SourceState.STARTING, "");
+            return Futures.isRefusal(failure, ErrorCode.FENCED) ? RETRY : RETRY_AFTER_A_MOVE;
+        }
+        boolean needsRepair = failure instanceof SourceException fault && fault.needsRepair();
+        boolean isExpected = failure instanceof SourceException
+                || failure instanceof SQLException
+                || failure instanceof BraidException;
+        String problem = isExpected ? String.valueOf(failure.getMessage()) : "This is a bug in Braid: " + failure;
+        if (status.set(needsRepair ? SourceState.NEEDS_REPAIR : SourceState.FAILING, problem)) {
+            LOG.warn("Source {} has stopped: {}", spec.name(), problem, isExpected ? null : failure);
+        }
+        return needsRepair ? null : RETRY;
+    }
+
+    private void doAsWished(BraidClient client) throws SQLException, InterruptedException {
+        String writerName = spec.tableNamed(spec.name());
+        if (source.wish() == Source.Wish.DROP) {
+            Capture.drop(configOf(spec, SourceConfig.LAST_EPOCH));
+            client.await(client.namedWriters().drop(writerName));
+            status.set(SourceState.DROPPED, "");
+            return;
+        }
+        try (NamedWriter writer = client.namedWriter(writerName)) {
+            TableSink sink = new TableSink(client, writer, source, status::onSaved);
+            sink.load().ifPresent(status::onLoaded);
+            if (source.wish() == Source.Wish.PAUSE) {
+                status.set(SourceState.PAUSED, "");
+            } else {
+                capture(sink, writer);
+            }
+        }
+    }
+
+    private void capture(TableSink sink, NamedWriter writer) throws SQLException, InterruptedException {
+        SourceConfig config = configOf(spec, writer.epoch());
+        if (afterLoss || (sink.hasBegun() && writer.hasLostHistory())) {
+            throw SourceException.historyLost("Braid was restored, or recovered by force.");
+        }
+        if (!sink.hasBegun()) {
+            Capture.begin(config, sink, writer.epoch());
+        }
+        Capture capture = new Capture(config, sink);
+        status.onCapturing(capture);
+        try {
+            capture.run();
+        } catch (SourceException stop) {
+            sink.flush();
+            throw stop;
+        }
+    }
+}

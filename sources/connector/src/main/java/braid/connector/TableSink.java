@@ -1,0 +1,140 @@
+package braid.connector;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.client.BraidClient;
+import braid.client.NamedWriter;
+import braid.model.Header;
+import braid.postgres.CapturedChange;
+import braid.postgres.ChangeSink;
+import braid.postgres.Checkpoint;
+import braid.postgres.Position;
+import braid.postgres.Table;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.source.Source;
+import braid.wire.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Writes a capture's changes to tables, and keeps its checkpoint as the named writer's. It lasts for one epoch. */
+final class TableSink implements ChangeSink {
+    /** A delete has no value, so its JSON is in this header. */
+    static final String DELETE_HEADER = "change";
+
+    private final BraidClient client;
+    private final NamedWriter writer;
+    private final Source source;
+    private final SourceSpec spec;
+    private final Consumer<Checkpoint> onSaved;
+    private final TargetTables targets;
+    private final Positions positions;
+    private final StateFormat format = new StateFormat();
+    private final ProgressWriter progress;
+    private final Map<List<String>, String> namesByRoot = new HashMap<>();
+    private Optional<Checkpoint> latest;
+    private boolean hasBegun;
+
+    TableSink(BraidClient client, NamedWriter writer, Source source, Consumer<Checkpoint> onSaved) {
+        this.client = client;
+        this.writer = writer;
+        this.source = source;
+        this.spec = source.spec();
+        this.onSaved = onSaved;
+        this.targets = new TargetTables(client);
+        this.positions = new Positions(writer.epoch());
+        this.progress = new ProgressWriter(client, writer, spec, targets, positions);
+        Optional<StateFormat.State> stored = writer.lastCheckpoint()
+                .flatMap(checkpoint -> StateFormat.read(checkpoint.state(), source.identity()));
+        hasBegun = stored.filter(state -> state.beginning() == source.beginning().ticket())
+                .isPresent();
+        latest = stored.map(state -> state.checkpoint()
+                .suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
+    }
+
+    /** Returns whether the checkpoint is of the source's present history. */
+    boolean hasBegun() {
+        return hasBegun;
+    }
+
+    @Override
+    public Optional<Checkpoint> load() {
+        return latest;
+    }
+
+    @Override
+    public void accept(CapturedChange change) throws InterruptedException {
+        String table = nameOf(change.definition());
+        progress.onChange();
+        switch (change.op()) {
+            case CREATE, UPDATE, READ ->
+                writer.put(table, keyOf(change), Bytes.of(change.value()), positions.of(change.position()));
+            case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
+            case SWEEP -> sweep(change, Sweep.boundOf(change));
+            case DEFINE -> {
+                targets.prepare(table, spec.partitions());
+                tell(change);
+            }
+            case SUSPEND -> tell(change);
+            case DROP -> {
+                tell(change);
+                if (targets.identityOf(table) != 0) {
+                    sweep(change, change.position().toString());
+                }
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> save(Checkpoint checkpoint) {
+        latest = Optional.of(checkpoint);
+        hasBegun = true;
+        progress.writeIfReady();
+        Bytes state = format.write(
+                source.identity(), source.beginning().ticket(), checkpoint, table -> targets.identityOf(nameOf(table)));
+        CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint));
+        progress.prepare(checkpoint, saved);
+        return saved;
+    }
+
+    /** Waits until all changes so far are saved. */
+    void flush() {
+        client.await(writer.flush());
+    }
+
+    /** A reader of one stream could not order news of a whole table against its rows, so it gets a delete for each. */
+    private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
+        flush();
+        String table = nameOf(cause.definition());
+        List<Header> header = headerOf(cause);
+        Position at = cause.position();
+        new Sweep(spec.name(), cause.definition(), olderThan)
+                .scan(client, table, key -> writer.write(table, key, null, header, positions.nextAfter(at)));
+    }
+
+    private void tell(CapturedChange news) {
+        String table = TableNames.ofNews(spec);
+        targets.prepare(table, 1);
+        Bytes key = Json.write(Json.object().put("source", spec.name()).put("table", news.table()));
+        writer.put(table, key, Bytes.of(news.value()), positions.of(news.position()));
+    }
+
+    private boolean wasDropped(Table table, StateFormat.State state) {
+        return targets.identityOf(nameOf(table)) != state.targets().getOrDefault(table.id(), -1L);
+    }
+
+    private String nameOf(Table table) {
+        return namesByRoot.computeIfAbsent(table.root(), root -> TableNames.of(spec, table));
+    }
+
+    private static Bytes keyOf(CapturedChange change) {
+        return Bytes.of(requireNonNull(change.key()));
+    }
+
+    private static List<Header> headerOf(CapturedChange change) {
+        return List.of(new Header(DELETE_HEADER, Bytes.of(change.value())));
+    }
+}

@@ -1,0 +1,50 @@
+package braid.connector;
+
+import braid.client.BraidClient;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The tables that a source writes to. They are made as they are needed, and keep their latest values. */
+final class TargetTables {
+    private final BraidClient client;
+    private final Map<String, Feed> known = new HashMap<>();
+    private final Set<String> prepared = new HashSet<>();
+
+    TargetTables(BraidClient client) {
+        this.client = client;
+        client.await(client.admin().list()).forEach(feed -> known.put(feed.name(), feed));
+    }
+
+    /** Returns what tells a table from a later one of its name, or 0 if there is none. */
+    long identityOf(String name) {
+        Feed table = known.get(name);
+        return table == null ? 0 : table.identity();
+    }
+
+    /** Another source may be making the same table, or an earlier run may have ended half way. */
+    Feed prepare(String name, int partitions) {
+        if (!known.containsKey(name)) {
+            known.put(name, client.await(create(name, partitions)));
+        }
+        if (!prepared.contains(name)) {
+            client.await(client.admin().keepLatest(name));
+            prepared.add(name);
+        }
+        return Objects.requireNonNull(known.get(name));
+    }
+
+    private CompletableFuture<Feed> create(String name, int partitions) {
+        return client.admin()
+                .createTable(name, partitions)
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.ALREADY_EXISTS)
+                        ? client.describe(name)
+                        : CompletableFuture.failedFuture(failure));
+    }
+}
