@@ -12,6 +12,7 @@ import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Batch;
@@ -423,6 +424,9 @@ public final class Shard implements StateMachine {
                 block.marks().apply(registers, entry.stamp(), sequencer.sequencesOf(0));
             }
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
+            if (watches.size() > 0) {
+                context.counters().tracer().mark(Point.APPLIED, id(), entry.stamp());
+            }
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
                 long tickStart = dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();
                 shards.historyRate.onLiveWait(context.beat().micros() - tickStart);

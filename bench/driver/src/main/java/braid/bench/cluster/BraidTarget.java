@@ -7,6 +7,7 @@ import braid.bench.system.Logs;
 import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
+import braid.bench.system.ServerTrace;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.TeamSet;
@@ -38,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +187,19 @@ public final class BraidTarget implements Target {
             stats.counters().forEach(counter -> values.put(counter.name(), counter.value()));
         });
         return counters;
+    }
+
+    @Override
+    public Map<String, ServerTrace> traces(List<String> servers, int oneIn, LongSupplier clock) {
+        Map<String, ServerTrace> traces = new ConcurrentHashMap<>();
+        Futures.all(servers.stream()
+                        .map(address -> nodeCalls
+                                .over(address, link -> NodeTraces.take(link, oneIn, clock), 0)
+                                .thenAccept(trace -> traces.put(address, trace))
+                                .exceptionally(downOrOlder -> null))
+                        .toList())
+                .join();
+        return traces;
     }
 
     @Override
