@@ -1,5 +1,9 @@
 package braid.examples;
 
+import java.sql.DriverManager;
+import braid.protocol.SourceProtocol.SourceStatus;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.client.Sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +125,44 @@ class ExamplesTest {
 
             assertThat(applied(database)).isEqualTo(written);
         }
+    }
+
+    @Test
+    void aMirrorEndsEqualToTheDatabaseOfASourceThroughACrashAndANewColumn(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String table = """
+                CREATE TABLE orders (shop text, id bigint, total numeric, tags text[], at timestamptz, photo bytea,
+                    raw json, details jsonb, receipt text, PRIMARY KEY (shop, id))""";
+        postgres.execute(table + """
+                ; INSERT INTO orders SELECT 'Zoë''s', 9007199254740993 + n, n / 7.0, ARRAY['a"b', NULL], now(),
+                    sha256(n::text::bytea), '{"b": 1.10,  "a": null}', 'null' FROM generate_series(1, 300) n;
+                UPDATE orders SET receipt = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n)""");
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("shop", url, "", "", List.of("*.*"), List.of(), "shop", 64))
+                .join();
+        String digest = "SELECT hashtext(string_agg(orders::text, '' ORDER BY id)) FROM orders";
+        try (Connection first = postgres.connect();
+                Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            inMirror.execute(table);
+            Process mirror = launch(PostgresMirror.class, cluster.servers(), "shop.public.orders", "mirror", mirrorUrl);
+            await(() -> count(second, digest) == count(first, digest));
+
+            postgres.execute("UPDATE orders SET id = -id, total = 'NaN' WHERE id % 3 = 0");
+            postgres.execute("DELETE FROM orders WHERE id % 5 = 0");
+            mirror.destroyForcibly().waitFor();
+            postgres.execute("ALTER TABLE orders ADD state text DEFAULT 'new'");
+            mirror = launch(PostgresMirror.class, cluster.servers(), "shop.public.orders", "mirror", mirrorUrl);
+            assertThat(mirror.waitFor()).isOne();
+
+            inMirror.execute("ALTER TABLE orders ADD state text");
+            launch(PostgresMirror.class, cluster.servers(), "shop.public.orders", "mirror", mirrorUrl);
+            await(() -> count(second, digest) == count(first, digest));
+        }
+        sources.drop(source, false).join();
     }
 
     @Test

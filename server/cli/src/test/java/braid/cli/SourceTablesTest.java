@@ -1,0 +1,151 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Change;
+import braid.client.Start;
+import braid.local.ClusterPlan;
+import braid.model.ErrorCode;
+import braid.protocol.SourceProtocol.SourceState;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What becomes of a database's tables in Braid. */
+@Timeout(180)
+final class SourceTablesTest extends SourceFixture {
+    @BeforeEach
+    void startOneNode() throws Exception {
+        start(ClusterPlan.of(1));
+    }
+
+    @Test
+    void addedColumnsAndNewTablesFlowThroughAndReadersLearnOfThem() throws Exception {
+        sql("""
+                create table customers (id int primary key); create table orders (id int primary key);
+                insert into customers values (1); insert into orders values (1)""");
+        add().succeeded();
+        awaitEqual("customers");
+
+        sql("alter table customers add phone text; update customers set phone = '555'; insert into orders values (2)");
+        sql("create table \"Größe\" (id int primary key); create table visits (page text)");
+        awaitEqual("customers");
+        awaitEqual("orders");
+
+        await("all news", () -> news("public.visits").has("reason"));
+        assertThat(news("public.customers").get("columns")).isEqualTo(json("{\"id\":\"integer\",\"phone\":\"text\"}"));
+        assertThat(shell.run("source", "show", "shop").succeeded())
+                .containsPattern("public.\"Größe\" +shop.public.Gr__e-[0-9a-f]{12} ")
+                .containsPattern("suspended +public.visits has no primary key");
+        assertThat(shell.run("doctor", "--json").out()).contains("SOURCE_TABLE_SUSPENDED");
+        await("the exception", () -> jsonOf(read("shop.progress", Start.snapshot()).get(0))
+                .get("except")
+                .equals(json("[\"shop.public.visits\"]")));
+    }
+
+    @Test
+    void truncatedDetachedAndDroppedRowsAreDeletedAndADroppedCopyIsMadeAgain() throws Exception {
+        sql("""
+                create table events (id int primary key) partition by range (id);
+                create table events_1 partition of events for values from (0) to (10);
+                create table events_2 partition of events for values from (10) to (20);
+                create table events_3 partition of events for values from (20) to (30);
+                create table other (id int primary key); insert into events select generate_series(0, 29)""");
+        add("--tables", "public.events").succeeded();
+        awaitEqual("events");
+
+        sql("truncate events_1; insert into events values (1)");
+        awaitEqual("events");
+        sql("alter table events detach partition events_2");
+        awaitEqual("events");
+        sql("alter table events attach partition events_2 for values from (10) to (20); drop table events_3");
+        awaitEqual("events");
+        assertThat(news("public.events_3").get("op").asText()).isEqualTo("drop");
+        assertThat(shell.run("table", "list").succeeded()).doesNotContain("events_", "other");
+
+        shell.run("table", "drop", "shop.public.events", "--force").succeeded();
+        awaitEqual("events");
+    }
+
+    @Test
+    void eightDatabasesFeedOneTableAndOneTruncatesOnlyItsOwnRows() throws Exception {
+        for (int part = 0; part < 8; part++) {
+            postgres.execute("create database part" + part + " owner app");
+            in(part, "create table orders (id int primary key)");
+            in(part, "insert into orders select n * 8 + " + part + " from generate_series(0, 99) n");
+            String url = url("part" + part);
+            shell.run("source", "add", "p" + part, "--postgres", url, "--password-file", passwordFile, "--into", "shop")
+                    .succeeded();
+        }
+        for (int part = 0; part < 8; part++) {
+            in(part, "insert into orders select n * 8 + " + part + " from generate_series(100, 199) n");
+        }
+        in(3, "truncate orders");
+        for (int part = 0; part < 8; part++) {
+            catchUp("p" + part);
+        }
+
+        List<Change> changes = changes("shop.public.orders");
+        assertThat(rowsAfter(changes).values())
+                .hasSize(7 * 200)
+                .noneMatch(row -> row.get("id").intValue() % 8 == 3);
+        assertThat(changes.stream().map(Change::partition).distinct()).hasSizeGreaterThan(500);
+    }
+
+    @Test
+    void rowsOfSeveralMegabytesArriveAndOneBeyondTheLimitStopsTheSourceUntilItIsRepaired() throws Exception {
+        sql("""
+                create table orders (id int primary key, status text, note text); create table stock (id int primary key);
+                alter table orders replica identity full; insert into stock values (1), (2);
+                insert into orders select n, 'placed', %s from generate_series(1, 12) n""".formatted(text(3)));
+        add().succeeded();
+        sql("update orders set status = 'paid' where id = 1; delete from orders where id > 2");
+        sql("insert into stock values (3)");
+        awaitEqual("orders");
+        awaitEqual("stock");
+        assertThat(shell.run("tail", "shop.public.orders", "--from", "snapshot", "--until-now")
+                        .succeeded()
+                        .length())
+                .isGreaterThan(9 << 20);
+
+        sql("insert into orders values (20, 'placed', %s)".formatted(text(9)));
+        sql("delete from stock where id = 1");
+        assertThat(awaitState(SourceState.NEEDS_REPAIR).problem()).contains("{\"id\":20} of public.orders", "8388608");
+        sql("update orders set note = 'short' where id = 20");
+        shell.run("source", "repair", "shop").succeeded();
+        awaitEqual("orders");
+        awaitEqual("stock");
+
+        sql("insert into orders values (21, 'placed', repeat('x', 400000000))");
+        assertThat(awaitState(SourceState.NEEDS_REPAIR).problem()).contains("a row of 4000000");
+        shell.run("source", "backfill", "shop").failedWith(ErrorCode.CONFLICT, "not running");
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        sql("delete from stock where id = 2");
+        add("--exclude", "public.orders").succeeded();
+        awaitEqual("stock");
+    }
+
+    private static String text(int mebibytes) {
+        return "(select string_agg(md5(i::text), '') from generate_series(1, " + (mebibytes << 15) + ") i)";
+    }
+
+    private void in(int part, String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(postgres.url().replace("/postgres?", "/part" + part + "?"));
+                Statement statement = connection.createStatement()) {
+            statement.execute("set role app; " + sql);
+        }
+    }
+
+    private JsonNode news(String table) {
+        return read("shop.tables", Start.snapshot()).stream()
+                .filter(change -> json(change.keyText()).get("table").asText().equals(table))
+                .map(SourceFixture::jsonOf)
+                .reduce(json("{}"), (earlier, later) -> later);
+    }
+}
