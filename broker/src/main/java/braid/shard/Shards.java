@@ -354,6 +354,7 @@ tell(observer -> observer.onRemoved(shard));
         serve(NoteDrops.class, DropNotes::note);
         LossJudge.serve(this, context.catalog());
         ShardDates.serve(this);
+        WriterNames.serve(this, context);
         ShiftTeller.start(context);
         ClockSurvey.serve(this, context);
         RecoveredSpans.serve(this, context);
