@@ -72,6 +72,35 @@ groups:
         annotations:
           summary: "The slowest 1% of deliveries wait {{ $value | humanizeDuration }}. One slow reader can cause this."
 
+      # A paused source counts too, since its database keeps ever more log.
+      - alert: BraidSourceStopped
+        expr: max by (job, source) (braid_source_running) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} captures nothing. See braid source show."
+
+      - alert: BraidSourceBehind
+        expr: min by (job, source) (braid_source_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Source {{ $labels.source }} is {{ $value | humanizeDuration }} behind its database."
+
+      - alert: BraidSourceHoldsWal
+        expr: max by (job, source) (braid_source_held_wal_bytes) > 10 * 1024 ^ 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The database of source {{ $labels.source }} keeps {{ $value | humanize1024 }}B of log for it."
+
+      - alert: BraidSourceTableSuspended
+        expr: max by (job, source) (braid_source_suspended_tables) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Source {{ $labels.source }} leaves out {{ $value }} tables. See braid source show."
+
       - alert: BraidGroupBehind
         expr: max by (job, group) (braid_group_lag_seconds) > 300
         for: 5m

@@ -33,6 +33,11 @@
         </dependency>
         <dependency>
             <groupId>braid</groupId>
+            <artifactId>braid-connector</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
             <artifactId>braid-bench</artifactId>
             <version>${project.version}</version>
         </dependency>
@@ -61,6 +66,12 @@
         <dependency>
             <groupId>braid</groupId>
             <artifactId>braid-failures</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-postgres-server</artifactId>
             <version>${project.version}</version>
             <scope>test</scope>
         </dependency>

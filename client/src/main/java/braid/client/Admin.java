@@ -115,6 +115,10 @@ public final class Admin {
         return new Admin(client, stillWanted, unaligned, own);
     }
 
+    public Sources sources() {
+        return new Sources(client, this);
+    }
+
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
     public CompletableFuture<Feed> createTable(String name, int partitions) {
         return createTable(name, partitions, "", DEFAULT_STREAMS);

@@ -1,5 +1,6 @@
 package braid.access;
 
+import braid.source.Source;
 import static braid.catalog.Schema.TOKEN;
 import static braid.protocol.Arguments.require;
 
@@ -122,6 +123,10 @@ final class TokenStore {
         if (stored != null) {
             return stored;
         }
+        Token ofSource = Source.tokenWith(hash, catalog);
+        if (ofSource != null) {
+            return ofSource;
+        }
         return hash.equals(security.frontends().hash())
                 ? security.frontends()
                 : firstTokens()
@@ -137,7 +142,7 @@ final class TokenStore {
     /** Returns why a token is not served although it is not known to be revoked, or null. */
     @Nullable
     BraidException suspensionOf(Token token) {
-        return isOfFrontends(token) ? null : suspension.refusalOf(token.name());
+        return isOfFrontends(token) || Source.owns(token) ? null : suspension.refusalOf(token.name());
     }
 
     private List<Token> all() {

@@ -1,5 +1,7 @@
 package braid.monitor;
 
+import braid.protocol.SourceProtocol.SourceStatus;
+import braid.source.SourceStatuses;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.Control;
@@ -39,6 +41,7 @@ public final class Monitor {
     private final Control control;
     private final CachedValue<Readiness> readiness;
     private final CachedValue<Summary> summary;
+    private final CachedValue<List<SourceStatus>> sources;
     private final CachedValue<Overview> overview;
 
     private Monitor(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
@@ -49,6 +52,7 @@ public final class Monitor {
         this.control = control;
         this.readiness = new CachedValue<>(
                 context.loop(), new ReadinessCheck(context, shards, catalog, control::waitingFor)::run);
+        this.sources = new CachedValue<>(context.loop(), new SourceStatuses(context)::all);
         this.summary = new CachedValue<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new CachedValue<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
     }
@@ -70,10 +74,11 @@ public final class Monitor {
     /** Only the catalog's three nodes repeat the cluster's figures. On all, they would be most of a scrape's cost. */
     public CompletableFuture<Metrics> metrics() {
         if (!context.catalog().replicasOf(Catalog.SHARD).contains(context.self())) {
-            return probe.metrics(null);
+            return probe.metrics(null, List.of());
         }
+        CompletableFuture<List<SourceStatus>> asked = sources.within(REUSE_MICROS);
         return summary.withinOrLast(REUSE_MICROS, SUMMARY_PATIENCE_MICROS)
-                .thenCompose(cluster -> probe.metrics(cluster.orElse(null)));
+                .thenCompose(cluster -> asked.thenCompose(all -> probe.metrics(cluster.orElse(null), all)));
     }
 
     private void listen(Dispatcher dispatcher) {

@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.catalog.Catalog;
@@ -73,7 +74,7 @@ final class Probe {
                 : freeBytes().thenCombine(context.peers().call(context.self(), new ListValueTroubles()), this::health);
     }
 
-    CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
+    CompletableFuture<Metrics> metrics(@Nullable Summary cluster, List<SourceStatus> sources) {
         return freeBytes().thenApply(free -> {
             List<Counter> counters = new ArrayList<>(context.counters().read());
             long busy = led().stream()
@@ -91,7 +92,8 @@ final class Probe {
                     context.counters().waits().catchUp(),
                     replicas().map(this::metricsOf).toList(),
                     cluster,
-                    context.counters().tenants().heaviest());
+                    context.counters().tenants().heaviest(),
+                    sources);
         });
     }
 

@@ -1,5 +1,7 @@
 package braid.monitor;
 
+import braid.protocol.SourceProtocol.SourceStatus;
+import braid.source.SourceStatuses;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.Control;
@@ -46,6 +48,7 @@ final class Reporter {
     private final RemoteQueries remoteQueries;
     private final CachedValue<ClusterStatus> status;
     private final CachedValue<HealthSample> sighting;
+    private final CachedValue<List<SourceStatus>> sources;
     private final Lags lags;
     private final CachedValue<Overview> overview;
 
@@ -60,6 +63,7 @@ final class Reporter {
         this.status = new CachedValue<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
         catalog.onChange(() -> lastStatus = null);
         this.sighting = new CachedValue<>(loop, () -> HealthSample.take(context, remoteQueries));
+        this.sources = new CachedValue<>(loop, new SourceStatuses(context)::all);
         this.lags = new Lags(context, remoteQueries, sighting);
         this.overview = new CachedValue<>(loop, this::gatherOverview);
     }
@@ -89,9 +93,11 @@ final class Reporter {
         CompletableFuture<Optional<List<MeasuredGroup>>> measuring = lags.anew(DOCTOR_PATIENCE_MICROS);
         CompletableFuture<?> round = lags.wholeRound();
         CompletableFuture<HealthSample> looking = sighting.within(0);
+        CompletableFuture<List<SourceStatus>> asked = sources.within(0);
         return status.within(0)
+                .thenCombine(asked, (cluster, answered) -> cluster)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
-                    List<Finding> findings = new ArrayList<>(examine(cluster, seen, measured.orElse(List.of())));
+                    List<Finding> findings = new ArrayList<>(examine(cluster, seen, measured.orElse(List.of()), asked.join()));
                     if (measured.isEmpty()) {
                         findings.add(GroupDoctor.unmeasured());
                     }
@@ -127,7 +133,9 @@ final class Reporter {
 
     private CompletableFuture<Overview> overviewOf(
             Traffic traffic, HealthSample seen, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
+        var asked = sources.withinOrLast(PAGE_AGE_MICROS, PAGE_PATIENCE_MICROS);
         return statusGiven(seen, surveyAge(PAGE_AGE_MICROS))
+                .thenCombine(asked, (cluster, answered) -> cluster)
                 .thenCombine(
                         measuring,
                         (cluster, measured) -> new Overview(
@@ -137,7 +145,7 @@ final class Reporter {
                                 traffic.tables(),
                                 traffic.feeds(),
                                 lagsOf(measured),
-                                examine(cluster, seen, measured.orElse(List.of()))));
+                                examine(cluster, seen, measured.orElse(List.of()), asked.join().orElse(List.of()))));
     }
 
     /** A survey of all replicas costs more than all the rest, so a healthy one stands for as long as sightings agree. */
@@ -154,7 +162,7 @@ final class Reporter {
         return Math.max(wantedMicros, catalog.nodes() * SURVEY_AGE_MICROS_A_NODE);
     }
 
-    private List<Finding> examine(ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured) {
+    private List<Finding> examine(ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured, List<SourceStatus> captures) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(
                 cluster,
                 seen,
@@ -176,6 +184,7 @@ final class Reporter {
         if (!context.catalog().recoveriesWithGroupsInDoubt().isEmpty()) {
             findings.add(GroupDoctor.inDoubt());
         }
+        findings.addAll(SourceDoctor.examine(captures));
         findings.addAll(TenantDoctor.examine(seen));
         findings.addAll(ProducerDoctor.examine(seen));
 findings.addAll(CompactionDoctor.examine(seen));

@@ -3,7 +3,7 @@
  * who ask share the answers. It only reads, so a wrong figure here can harm nothing else.
  *
  * <p>May use: protocol, catalog, compaction, control, group, history, metadata, partition, peer, placement, raft, readiness, replication,
- * retention, shard.
+ * retention, shard, source.
  */
 @NullMarked
 package braid.monitor;

@@ -1,5 +1,7 @@
 package braid.node;
 
+import braid.source.SourceRuns;
+import braid.source.SourceEditor;
 import braid.compaction.Compaction;
 import braid.access.Access;
 import braid.access.Security;
@@ -57,6 +59,7 @@ public final class Node {
     private final Access access;
     private final Control control;
     private final Monitor monitor;
+    private final SourceRuns sources;
     private final IsolationCheck reach;
     private final Deliveries deliveries;
 
@@ -123,6 +126,8 @@ Compaction.start(context, shards);
         GroupRouter.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);
         access.manageWith(control.editor());
+        new SourceEditor(context, control.editor()).start();
+        sources = new SourceRuns(context);
         monitor = Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();
@@ -164,6 +169,10 @@ Compaction.start(context, shards);
 
     public Control control() {
         return control;
+    }
+
+    public SourceRuns sources() {
+        return sources;
     }
 
     public Monitor monitor() {

@@ -22,6 +22,9 @@ public record Source(
         SourceSpec spec, long identity, Beginning beginning, Wish wish, int node, long revision, String tokenHash) {
     static final Kind<Source> KIND = new Kind<>("source/", Source.class);
 
+    /** No name of a user's token starts so. */
+    private static final String TOKEN_PREFIX = "(source ";
+
     public enum Wish {
         RUN,
         PAUSE,
@@ -66,13 +69,17 @@ public record Source(
         return allIn(catalog).stream()
                 .filter(source -> source.tokenHash.equals(hash))
                 .map(source -> new Token(
-                        "(source " + source.name() + ")",
-                        "(source " + source.name() + ")",
+                        TOKEN_PREFIX + source.name() + ")",
+                        TOKEN_PREFIX + source.name() + ")",
                         hash,
                         List.of(new Right(Right.Level.ADMIN, source.spec.tableNamed("*"))),
                         false))
                 .findAny()
                 .orElse(null);
+    }
+
+    public static boolean owns(Token token) {
+        return token.name().startsWith(TOKEN_PREFIX);
     }
 
     public String name() {

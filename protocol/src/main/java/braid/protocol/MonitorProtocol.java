@@ -34,6 +34,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      * @param live the wait of changes that were saved while their reader was connected
      * @param catchUp the wait of the others
      * @param cluster null on a node without a replica of the catalog, or if it could not be gathered in time
+     * @param sources empty on a node without a replica of the catalog
      */
     public record Metrics(
             List<Counter> counters,
@@ -41,7 +42,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             Histogram catchUp,
             List<ReplicaMetrics> replicas,
             @Nullable Summary cluster,
-            List<Use> heaviest) {}
+            List<Use> heaviest,
+            List<SourceProtocol.SourceStatus> sources) {}
 
     /** Counts of times up to each bound and above the one before. The last count has no bound. */
     public record Histogram(long[] boundsMillis, long[] counts, long sumMillis) {}
@@ -181,6 +183,10 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         HELD_BACK,
         TOKENS_SUSPENDED,
         HOSTS_WAIT,
+        SOURCE_STOPPED,
+        SOURCE_BEHIND,
+        SOURCE_HOLDS_WAL,
+        SOURCE_TABLE_SUSPENDED,
         DISK_HUNG,
         LOST_CHANGES,
         ROLLED_BACK,

@@ -1,5 +1,8 @@
 package braid.http;
 
+import braid.protocol.SourceProtocol.TableState;
+import braid.protocol.SourceProtocol.SourceState;
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.json.UseView;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
@@ -48,6 +51,7 @@ final class Exposition {
         exposition.addWaits(metrics);
         exposition.addReplicas(metrics.replicas());
         exposition.addHeaviest(metrics.heaviest());
+        exposition.addSources(metrics.sources());
         Summary cluster = metrics.cluster();
         List<GroupLag> groups = cluster == null ? null : cluster.groups();
         exposition.gauge("cluster_known", groups == null ? 0 : 1);
@@ -148,6 +152,24 @@ final class Exposition {
                 lag -> lag.expiresInMillis() / 1e3);
         gauges("group_held_streams", found, name, GroupLag::heldStreams);
         gauges("group_workers", found, name, lag -> lag.group().workers().size());
+    }
+
+    /** What a source's node does not know is left out. */
+    private void addSources(List<SourceStatus> sources) {
+        Function<SourceStatus, Labels> name = source -> Labels.of("source", source.spec().name());
+        gauges("source_running", sources, name, source -> source.progress().state() == SourceState.RUNNING ? 1 : 0);
+        gauges("source_suspended_tables", sources, name, source -> source.progress().count(TableState.SUSPENDED));
+        gauges("source_copying_tables", sources, name, source -> source.progress().count(TableState.COPYING));
+        gauges(
+                "source_lag_seconds",
+                sources.stream().filter(source -> source.progress().completeThroughMicros() != 0).toList(),
+                name,
+                source -> source.progress().lagMillis() / 1e3);
+        gauges(
+                "source_held_wal_bytes",
+                sources.stream().filter(source -> source.progress().heldWalBytes() >= 0).toList(),
+                name,
+                source -> source.progress().heldWalBytes());
     }
 
     private static @Nullable String helpFor(String name) {

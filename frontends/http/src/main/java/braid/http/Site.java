@@ -44,6 +44,7 @@ final class Site {
         new WriteRoutes(this).addTo(routes);
         new ReadRoutes(this).addTo(routes);
         AdminRoutes.addTo(routes);
+        SourceRoutes.addTo(routes);
         MonitorRoutes.addTo(routes, this);
     }
 

@@ -43,11 +43,18 @@ final class MonitoringTest extends FrontendFixture {
         assertThat(namesIn(text, "(?m)^# HELP (\\w+)")).isEqualTo(served);
         assertThat(namesIn(Files.readString(Path.of("../../docs/monitoring.md")), "`(braid_[a-z_]+)`"))
                 .filteredOn(name -> !name.equals("braid_tokens_refused_total"))
+                .filteredOn(MonitoringTest::needsNoDatabase)
                 .containsExactlyInAnyOrderElementsOf(served);
         assertThat(namesIn(
                         Files.readString(Path.of("../../release/prometheus/alerts.yml")), "(braid_\\w+?)(_bucket)?\\b"))
+                .filteredOn(MonitoringTest::needsNoDatabase)
                 .isNotEmpty()
                 .isSubsetOf(served);
+    }
+
+    /** SourceCommandsTest checks the others. */
+    private static boolean needsNoDatabase(String metric) {
+        return !metric.startsWith("braid_source_");
     }
 
     @Test

@@ -51,6 +51,7 @@ public final class Braid {
             NodeCommand.class,
             TableCommand.class,
             FeedCommand.class,
+            SourceCommand.class,
             PutCommand.class,
             DeleteCommand.class,
             TailCommand.class,

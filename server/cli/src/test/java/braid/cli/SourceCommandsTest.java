@@ -1,5 +1,7 @@
 package braid.cli;
 
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Start;
@@ -86,6 +88,11 @@ final class SourceCommandsTest extends SourceFixture {
         Instant quiet = Instant.now();
         await("progress while nothing is written", () -> completeThrough().isAfter(quiet));
         assertThat(http("/metrics", null, 200)).contains("braid_source_running{source=\"shop\"} 1.0");
+        for (String file : List.of("docs/monitoring.md", "release/prometheus/alerts.yml")) {
+            assertThat(sourceMetricsIn(Files.readString(Path.of("../..", file))))
+                    .isNotEmpty()
+                    .isSubsetOf(sourceMetricsIn(http("/metrics", null, 200)));
+        }
         shell.run("doctor").succeeded();
 
         postgres.execute("alter role app nologin;");
@@ -159,7 +166,7 @@ final class SourceCommandsTest extends SourceFixture {
         start(ClusterPlan.of(3).withSecurity(true).withPrograms(node -> node == 1 ? Program.current() : withPassword));
         postgres.execute("alter role app password 'plain'");
         sql(ORDERS);
-        Path admin = Files.writeString(folder.resolve("admin"), cluster.credentials().token());
+        Path admin = cluster.authority().firstToken();
         Path team = Files.writeString(
                 folder.resolve("team"),
                 as(admin, "--json", "token", "create", "team", "--admin", "shop.*")
@@ -185,8 +192,12 @@ final class SourceCommandsTest extends SourceFixture {
     }
 
     private Shell.Result as(Path token, Object... arguments) {
-        Stream<Object> credentials = Stream.of("--ca", cluster.authority().certificate(), "--token-file", token);
+        Stream<Object> credentials = Stream.of("--ca", cluster.authority().ca(), "--token-file", token);
         return shell.run(Stream.concat(Stream.of(arguments), credentials).toArray());
+    }
+
+    private static List<String> sourceMetricsIn(String text) {
+        return Pattern.compile("braid_source_\\w+").matcher(text).results().map(MatchResult::group).toList();
     }
 
     private Instant completeThrough() {

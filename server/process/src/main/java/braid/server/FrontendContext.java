@@ -98,7 +98,11 @@ public final class FrontendContext {
 
     /** Returns where this node's own services are, on {@link #network()}. */
     public String nodeAddress() {
-        Address listen = Settings.listenIn(shared.configuration);
+        return nodeAddressIn(shared.configuration);
+    }
+
+    static String nodeAddressIn(Configuration file) {
+        Address listen = Settings.listenIn(file);
         return (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
     }
 

@@ -46,9 +46,7 @@ final class FrontendPort implements AutoCloseable {
         InetSocketAddress resolved = address.resolve();
         String name = frontend.settings().listen().name().replace(".listen", "");
         this.places = new ConnectionLimit(Settings.maxConnectionsIn(shared.configuration()), atNode.sockets());
-        NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
-        NetworkOptions options = secured.withHandlers(
-                secured.onAccept(), secured.onDial().andThen((channel, node) -> atNode.expectFrontend(channel)));
+        NetworkOptions options = protection.ofOwnClients(atNode);
         this.workers = IntStream.range(
                         0, Math.min(frontend.mostLoops(), Runtime.getRuntime().availableProcessors()))
                 .mapToObj(number -> new Worker(new NettyLoop(name, options, onFailure)))

@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.host.real.ConnectionLimit;
 import braid.access.Security;
 import braid.host.real.Address;
 import braid.host.real.HandshakeLimits;
@@ -64,6 +65,13 @@ public final class Protection {
     /** Returns the options for a loop whose connections go to nodes. */
     public NetworkOptions secure(NetworkOptions plain) {
         return tls == null ? plain : tls.secure(plain);
+    }
+
+    /** Does the same for clients within this process, which take none of the places that the node has for others. */
+    NetworkOptions ofOwnClients(ConnectionLimit atNode) {
+        NetworkOptions secured = secure(NetworkOptions.DEFAULT);
+        return secured.withHandlers(
+                secured.onAccept(), secured.onDial().andThen((channel, node) -> atNode.expectFrontend(channel)));
     }
 
     /** Prepares a connection that a frontend has accepted. {@code needsTls} is the answer to a caller without it. */

@@ -1,5 +1,6 @@
 package braid.server;
 
+import java.util.ServiceLoader;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -49,6 +50,7 @@ public final class Server implements AutoCloseable {
     private final NodeConfig config;
     private final Protection protection;
     private final RealHost host;
+    private final SourceClients sourceClients;
 
     private Server(Configuration file) {
         this.file = file;
@@ -61,6 +63,8 @@ public final class Server implements AutoCloseable {
                 .withSpareCores();
         Path data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
+        this.sourceClients =
+                new SourceClients(FrontendContext.nodeAddressIn(file), protection.isOn(), this::newLoopForSources);
     }
 
     /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */
@@ -91,6 +95,7 @@ public final class Server implements AutoCloseable {
             Node node = server.startNode();
             server.watch(server.host.loop());
             wanted.forEach(frontend -> server.open(frontend, node));
+            server.runSources(node);
         } catch (RuntimeException e) {
             server.close();
             throw e;
@@ -108,7 +113,8 @@ public final class Server implements AutoCloseable {
     public void close() {
         failure.cancel(false);
         watchdog.close();
-        try (host) {
+        try (host;
+                sourceClients) {
             frontends.forEach(FrontendPort::close);
         }
     }
@@ -144,6 +150,20 @@ public final class Server implements AutoCloseable {
         var port = new FrontendPort(frontend, shared, protection, host.loop().places(), failure::completeExceptionally);
         frontends.add(port);
         port.loops().forEach(this::watch);
+    }
+
+    private void runSources(Node node) {
+        ServiceLoader.load(ConnectorProvider.class, Server.class.getClassLoader())
+                .findFirst()
+                .map(provider -> provider.open(config.id(), sourceClients::open))
+                .ifPresent(connector -> host.loop().execute(() -> node.sources().runWith(connector)));
+    }
+
+    private NettyLoop newLoopForSources() {
+        NettyLoop loop =
+                new NettyLoop("sources", protection.ofOwnClients(host.loop().places()), failure::completeExceptionally);
+        watch(loop);
+        return loop;
     }
 
     private void watch(NettyLoop loop) {

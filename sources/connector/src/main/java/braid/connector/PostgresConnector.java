@@ -98,7 +98,7 @@ public final class PostgresConnector implements Connector {
                     failure instanceof SourceException fault && fault.kind() == SourceException.Kind.NOT_READY;
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    (answered ? "The database is not ready.\n" : "Node " + node + " cannot use the database. ")
+                    (answered ? "The database is not ready. " : "Node " + node + " cannot use the database. ")
                             + failure.getMessage());
         }
     }

@@ -52,7 +52,7 @@ public final class SourceCheck {
 
     private static void requireNone(List<String> problems) {
         if (!problems.isEmpty()) {
-            throw new SourceException(SourceException.Kind.NOT_READY, String.join("\n", problems));
+            throw new SourceException(SourceException.Kind.NOT_READY, String.join(" ", problems));
         }
     }
 
