@@ -52,6 +52,7 @@ final class BatchValidator {
         Table table = null;
         Table misplaced = null;
         long tableSum = 0;
+        boolean isNamed = batch.span() != null;
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
                 long id = in.readVarint();
@@ -64,13 +65,13 @@ final class BatchValidator {
                     }
                     feed = feedOf(id, batch);
                     table = feed.tables().get(0);
-                    if (!table.pinned() && batch.changes().length() > Limits.BATCH_BYTES) {
+                    if (!table.pinned() && !isNamed && batch.changes().length() > Limits.BATCH_BYTES) {
                         throw tooLarge();
                     }
                 }
                 tableSum += feed.identity();
                 change.read(in);
-                change.validate();
+                change.validate(isNamed ? Limits.NAMED_VALUE_BYTES : Limits.VALUE_BYTES);
                 int partition = table.partitionOf(change);
                 if (id != PartitionIds.of(table.id(), partition) || table.foundingShardOf(partition) != batch.shard()) {
                     misplaced = table;

@@ -74,10 +74,11 @@ final class PendingWrites {
             @Nullable Destination found,
             Bytes key,
             @Nullable Bytes value,
-            List<Header> headers) {
+            List<Header> headers,
+            int valueLimit) {
         PendingWrites write = new PendingWrites(share, table, key.length() + (value == null ? 0 : value.length()));
         write.begin(found, found == null ? 0 : found.table.partitionOf(key));
-        ChangeFormat.write(write.bytes, key, value, headers);
+        ChangeFormat.write(write.bytes, key, value, headers, valueLimit);
         return write.weighed();
     }
 

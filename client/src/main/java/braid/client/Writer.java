@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.Limits;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.Routes;
@@ -103,7 +104,7 @@ public final class Writer {
 
     /** Saves a put, or with a null value a delete. */
     public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        return add(PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers));
+        return add(PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers, Limits.VALUE_BYTES));
     }
 
     /** Saves a change exactly as it was read, with all that a Kafka producer gave it. See {@link Scan#bytes()}. */
@@ -119,7 +120,8 @@ public final class Writer {
     }
 
     void writeAt(Bytes position, String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        PendingWrites write = PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers);
+        PendingWrites write =
+                PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers, Limits.NAMED_VALUE_BYTES);
         write.position = position;
         var unused = add(write);
     }

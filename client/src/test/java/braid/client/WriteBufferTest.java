@@ -3,6 +3,7 @@ package braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.List;
@@ -48,7 +49,10 @@ class WriteBufferTest {
 
     private void add(@Nullable Destination found, int valueBytes) {
         Bytes value = Bytes.of(new byte[valueBytes]);
-        buffer.add(PendingWrites.of(new FlushInterval.Share(), "t", found, Bytes.utf8("key"), value, List.of()), false);
+        buffer.add(
+                PendingWrites.of(
+                        new FlushInterval.Share(), "t", found, Bytes.utf8("key"), value, List.of(), Limits.VALUE_BYTES),
+                false);
     }
 
     private List<Integer> drainCounts() {

@@ -1,6 +1,5 @@
 package braid.access;
 
-import braid.source.Source;
 import static braid.catalog.Schema.TOKEN;
 import static braid.protocol.Arguments.require;
 
@@ -19,6 +18,7 @@ import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.ListTokens;
 import braid.protocol.SecurityProtocol.RevokeToken;
 import braid.protocol.SecurityProtocol.TokenList;
+import braid.source.Source;
 import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Comparator;

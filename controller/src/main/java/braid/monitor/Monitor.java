@@ -1,7 +1,5 @@
 package braid.monitor;
 
-import braid.protocol.SourceProtocol.SourceStatus;
-import braid.source.SourceStatuses;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.Control;
@@ -20,7 +18,9 @@ import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Overview;
 import braid.protocol.MonitorProtocol.Readiness;
 import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.shard.Shards;
+import braid.source.SourceStatuses;
 import braid.wire.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,5 @@
 package braid.monitor;
 
-import braid.protocol.SourceProtocol.SourceStatus;
-import braid.compaction.CompactionProtocol.ValueTroubles;
-import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.RetentionRules;
@@ -24,6 +21,7 @@ import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.ReplicaMetrics;
 import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.protocol.StatsProtocol.Counter;
 import braid.raft.Role;
 import braid.readiness.Activity;

@@ -1,7 +1,5 @@
 package braid.monitor;
 
-import braid.protocol.SourceProtocol.SourceStatus;
-import braid.source.SourceStatuses;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.Control;
@@ -14,6 +12,8 @@ import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Overview;
 import braid.protocol.MonitorProtocol.Severity;
 import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.SourceProtocol.SourceStatus;
+import braid.source.SourceStatuses;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -97,7 +97,8 @@ final class Reporter {
         return status.within(0)
                 .thenCombine(asked, (cluster, answered) -> cluster)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
-                    List<Finding> findings = new ArrayList<>(examine(cluster, seen, measured.orElse(List.of()), asked.join()));
+                    List<Finding> findings =
+                            new ArrayList<>(examine(cluster, seen, measured.orElse(List.of()), asked.join()));
                     if (measured.isEmpty()) {
                         findings.add(GroupDoctor.unmeasured());
                     }
@@ -145,7 +146,11 @@ final class Reporter {
                                 traffic.tables(),
                                 traffic.feeds(),
                                 lagsOf(measured),
-                                examine(cluster, seen, measured.orElse(List.of()), asked.join().orElse(List.of()))));
+                                examine(
+                                        cluster,
+                                        seen,
+                                        measured.orElse(List.of()),
+                                        asked.join().orElse(List.of()))));
     }
 
     /** A survey of all replicas costs more than all the rest, so a healthy one stands for as long as sightings agree. */
@@ -162,7 +167,8 @@ final class Reporter {
         return Math.max(wantedMicros, catalog.nodes() * SURVEY_AGE_MICROS_A_NODE);
     }
 
-    private List<Finding> examine(ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured, List<SourceStatus> captures) {
+    private List<Finding> examine(
+            ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured, List<SourceStatus> captures) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(
                 cluster,
                 seen,

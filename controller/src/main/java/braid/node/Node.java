@@ -1,8 +1,5 @@
 package braid.node;
 
-import braid.source.SourceRuns;
-import braid.source.SourceEditor;
-import braid.compaction.Compaction;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -42,6 +39,8 @@ import braid.shard.Fences;
 import braid.shard.PrefixCounts;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
+import braid.source.SourceEditor;
+import braid.source.SourceRuns;
 import braid.topic.Deliveries;
 import braid.topic.TopicService;
 import braid.upkeep.Upkeep;

@@ -95,9 +95,10 @@ public final class SourceEditor {
     }
 
     private static CompletableFuture<Integer> firstOfEnough(List<CompletableFuture<Integer>> checks) {
-        boolean enough =
-                checks.stream().filter(check -> !check.isCompletedExceptionally()).count()
-                        >= Math.min(2, checks.size());
+        boolean enough = checks.stream()
+                        .filter(check -> !check.isCompletedExceptionally())
+                        .count()
+                >= Math.min(2, checks.size());
         return checks.stream()
                 .filter(check -> check.isCompletedExceptionally() != enough)
                 .findFirst()
@@ -135,7 +136,8 @@ public final class SourceEditor {
         if (source.wish() == Wish.DROP) {
             throw new BraidException(ErrorCode.CONFLICT, "Source '" + source.name() + "' is being dropped.");
         }
-        boolean begins = steer.steering() == Steering.REPAIR && source.beginning().ticket() != steer.ticket();
+        boolean begins =
+                steer.steering() == Steering.REPAIR && source.beginning().ticket() != steer.ticket();
         revise(
                 draft,
                 source,

@@ -1,14 +1,12 @@
 package braid.source;
 
-import braid.model.Feed;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.peer.NodeContext;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceState;
@@ -18,8 +16,10 @@ import braid.source.SourceNodeProtocol.CheckNewSource;
 import braid.source.SourceNodeProtocol.ClaimSource;
 import braid.source.SourceNodeProtocol.ReachDatabase;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** On every node: keeps one run going for each source that the catalog gives to this node. */
@@ -62,7 +62,8 @@ public final class SourceRuns {
                         && old.revision == source.revision()
                         && old.afterLoss == afterLoss
                         && tables.containsAll(old.tables);
-                Connector.Run run = goesOn ? requireNonNull(former.remove(source.name())).run : start(source, afterLoss);
+                Connector.Run run =
+                        goesOn ? requireNonNull(former.remove(source.name())).run : start(source, afterLoss);
                 running.put(source.name(), new Running(source.revision(), afterLoss, tables, run));
             }
         }

@@ -32,7 +32,8 @@ public final class SourceStatuses {
 
     /** Starts to answer clients. */
     public void serve() {
-        context.dispatcher().serve(ListSources.class, (link, list) -> afresh(this::all).thenApply(SourceList::new));
+        context.dispatcher()
+                .serve(ListSources.class, (link, list) -> afresh(this::all).thenApply(SourceList::new));
         context.dispatcher().serve(ShowSource.class, (link, show) -> afresh(() -> show(show)));
         context.dispatcher()
                 .serve(

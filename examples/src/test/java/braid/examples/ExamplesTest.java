@@ -1,9 +1,5 @@
 package braid.examples;
 
-import java.sql.DriverManager;
-import braid.protocol.SourceProtocol.SourceStatus;
-import braid.protocol.SourceProtocol.SourceSpec;
-import braid.client.Sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,18 +8,22 @@ import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
+import braid.client.Sources;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.Cursor;
 import braid.model.Limits;
 import braid.model.Position;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.testing.postgres.Postgres;
 import braid.wire.Bytes;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;

@@ -42,6 +42,8 @@ public final class ChangeFormat {
     /** The most that the flags and the sizes of a key, a value and headers take. */
     private static final int FRAMING_BYTES = 1 + 3 * SIZE_BYTES;
 
+    private static final int BYTES_BESIDE_VALUE = Limits.CHANGE_BYTES - Limits.VALUE_BYTES;
+
     private byte[] array = Bytes.EMPTY.array();
     private int start;
     private int end;
@@ -59,6 +61,11 @@ public final class ChangeFormat {
 
     /** Writes a put, or with a null value a delete. Writes nothing if the change breaks a limit. */
     public static void write(ByteWriter out, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        write(out, key, value, headers, Limits.VALUE_BYTES);
+    }
+
+    /** Does the same with another limit on the value. That on the whole change follows it. */
+    public static void write(ByteWriter out, Bytes key, @Nullable Bytes value, List<Header> headers, int valueLimit) {
         if (key.length() == 0) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "The key is empty. Every change needs a key.");
         }
@@ -66,10 +73,10 @@ public final class ChangeFormat {
         Bytes encodedHeaders = encode(headers);
         Bytes nulls = nullsIn(headers);
         checkLimit("key", key.length(), Limits.KEY_BYTES);
-        checkLimit("value", value == null ? 0 : value.length(), Limits.VALUE_BYTES);
+        checkLimit("value", value == null ? 0 : value.length(), valueLimit);
         int size = FRAMING_BYTES + key.length() + (value == null ? 0 : value.length()) + encodedHeaders.length();
         int nullsSize = nulls.length() == 0 ? 0 : SIZE_BYTES + nulls.length();
-        checkLimit("change", size + nullsSize, Limits.CHANGE_BYTES);
+        checkLimit("change", size + nullsSize, valueLimit + BYTES_BESIDE_VALUE);
         write(out, nullsSize == 0 ? 0 : NULL_HEADERS, key, value, encodedHeaders);
         if (nullsSize > 0) {
             out.writeSized(nulls);
@@ -145,8 +152,12 @@ public final class ChangeFormat {
      * be longer than {@link #write} allows.
      */
     public void validate() {
-        checkLimit("value", valueLength, Limits.VALUE_BYTES);
-        checkLimit("change", end - start, Limits.CHANGE_BYTES);
+        validate(Limits.VALUE_BYTES);
+    }
+
+    public void validate(int valueLimit) {
+        checkLimit("value", valueLength, valueLimit);
+        checkLimit("change", end - start, valueLimit + BYTES_BESIDE_VALUE);
         if (!hasKey() && keyLength > 0) {
             throw new MalformedException("A change has a key, and says that it has none");
         }

@@ -4,6 +4,10 @@ package braid.model;
 public final class Limits {
     public static final int KEY_BYTES = 16 << 10;
     public static final int VALUE_BYTES = 1 << 20;
+
+    /** A named writer cannot leave out a change of its source, so its values may be larger, and its batches as a pinned table's. */
+    public static final int NAMED_VALUE_BYTES = 8 << 20;
+
     public static final int HEADERS = 32_768;
     /** A whole change, as it is stored. Its headers may have the room that its key and value leave. */
     public static final int CHANGE_BYTES = VALUE_BYTES + (96 << 10);

@@ -1,14 +1,14 @@
 package braid.http;
 
-import braid.protocol.SourceProtocol.TableState;
-import braid.protocol.SourceProtocol.SourceState;
-import braid.protocol.SourceProtocol.SourceStatus;
 import braid.json.UseView;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.ReplicaMetrics;
 import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.SourceProtocol.SourceState;
+import braid.protocol.SourceProtocol.SourceStatus;
+import braid.protocol.SourceProtocol.TableState;
 import braid.protocol.StatsProtocol.Counter;
 import braid.protocol.Use;
 import braid.protocol.Use.Resource;
@@ -156,18 +156,31 @@ final class Exposition {
 
     /** What a source's node does not know is left out. */
     private void addSources(List<SourceStatus> sources) {
-        Function<SourceStatus, Labels> name = source -> Labels.of("source", source.spec().name());
+        Function<SourceStatus, Labels> name =
+                source -> Labels.of("source", source.spec().name());
         gauges("source_running", sources, name, source -> source.progress().state() == SourceState.RUNNING ? 1 : 0);
-        gauges("source_suspended_tables", sources, name, source -> source.progress().count(TableState.SUSPENDED));
-        gauges("source_copying_tables", sources, name, source -> source.progress().count(TableState.COPYING));
+        gauges(
+                "source_suspended_tables",
+                sources,
+                name,
+                source -> source.progress().count(TableState.SUSPENDED));
+        gauges(
+                "source_copying_tables",
+                sources,
+                name,
+                source -> source.progress().count(TableState.COPYING));
         gauges(
                 "source_lag_seconds",
-                sources.stream().filter(source -> source.progress().completeThroughMicros() != 0).toList(),
+                sources.stream()
+                        .filter(source -> source.progress().completeThroughMicros() != 0)
+                        .toList(),
                 name,
                 source -> source.progress().lagMillis() / 1e3);
         gauges(
                 "source_held_wal_bytes",
-                sources.stream().filter(source -> source.progress().heldWalBytes() >= 0).toList(),
+                sources.stream()
+                        .filter(source -> source.progress().heldWalBytes() >= 0)
+                        .toList(),
                 name,
                 source -> source.progress().heldWalBytes());
     }

@@ -38,7 +38,15 @@ final class SourceRoutes {
 
     private static void add(Exchange exchange) {
         Body body = new Body(
-                exchange, "name", "postgres", "password_file", "password_env", "tables", "exclude", "into", "partitions");
+                exchange,
+                "name",
+                "postgres",
+                "password_file",
+                "password_env",
+                "tables",
+                "exclude",
+                "into",
+                "partitions");
         SourceView.Asked asked = new SourceView.Asked(
                 body.text("name"),
                 body.text("postgres"),

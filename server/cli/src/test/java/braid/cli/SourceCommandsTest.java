@@ -1,7 +1,5 @@
 package braid.cli;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Start;
@@ -21,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +38,8 @@ final class SourceCommandsTest extends SourceFixture {
         add("--tables", "orders").failedWith(ErrorCode.INVALID_ARGUMENT, "with its schema");
         shell.run("source", "add", "shop", "--postgres", url("postgres"))
                 .failedWith(ErrorCode.CONFLICT, "Node 0 cannot use the database", "password");
-        Shell.Result inUrl = shell.run("source", "add", "shop", "--postgres", url("postgres").replace("@", ":s3cret@"));
+        Shell.Result inUrl =
+                shell.run("source", "add", "shop", "--postgres", url("postgres").replace("@", ":s3cret@"));
         inUrl.failedWith(ErrorCode.INVALID_ARGUMENT, "no password");
         assertThat(inUrl.err()).doesNotContain("s3cret");
         assertThat(shell.run("source", "list").succeeded()).contains("no sources");
@@ -135,8 +136,10 @@ final class SourceCommandsTest extends SourceFixture {
 
         shell.run("source", "pause", "shop").succeeded();
         sql("delete from orders where id = 1");
-        await("an idle slot", () -> postgres.query("select 1 from pg_replication_slots where active")
-                .isEmpty());
+        await(
+                "an idle slot",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
         postgres.query("select pg_drop_replication_slot('braid_shop')");
         assertThat(shell.run("source", "resume", "shop").out()).contains("needs_repair", "is gone");
         assertThat(shell.run("doctor").out()).contains("braid source repair shop");
@@ -197,7 +200,11 @@ final class SourceCommandsTest extends SourceFixture {
     }
 
     private static List<String> sourceMetricsIn(String text) {
-        return Pattern.compile("braid_source_\\w+").matcher(text).results().map(MatchResult::group).toList();
+        return Pattern.compile("braid_source_\\w+")
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .toList();
     }
 
     private Instant completeThrough() {

@@ -194,7 +194,9 @@ abstract class SourceFixture {
         long began = System.nanoTime();
         while (!condition.call()) {
             if (System.nanoTime() - began > PATIENCE.toNanos()) {
-                fail("Waited in vain for %s. %s", what, braid.await(braid.admin().sources().list()));
+                fail(
+                        "Waited in vain for %s. %s",
+                        what, braid.await(braid.admin().sources().list()));
             }
             Thread.sleep(20);
         }

@@ -44,9 +44,11 @@ final class SourceTablesTest extends SourceFixture {
                 .containsPattern("public.\"Größe\" +shop.public.Gr__e-[0-9a-f]{12} ")
                 .containsPattern("suspended +public.visits has no primary key");
         assertThat(shell.run("doctor", "--json").out()).contains("SOURCE_TABLE_SUSPENDED");
-        await("the exception", () -> jsonOf(read("shop.progress", Start.snapshot()).get(0))
-                .get("except")
-                .equals(json("[\"shop.public.visits\"]")));
+        await(
+                "the exception",
+                () -> jsonOf(read("shop.progress", Start.snapshot()).get(0))
+                        .get("except")
+                        .equals(json("[\"shop.public.visits\"]")));
     }
 
     @Test
@@ -136,7 +138,8 @@ final class SourceTablesTest extends SourceFixture {
     }
 
     private void in(int part, String sql) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(postgres.url().replace("/postgres?", "/part" + part + "?"));
+        try (Connection connection =
+                        DriverManager.getConnection(postgres.url().replace("/postgres?", "/part" + part + "?"));
                 Statement statement = connection.createStatement()) {
             statement.execute("set role app; " + sql);
         }

@@ -1,8 +1,8 @@
 package braid.server;
 
-import braid.host.real.ConnectionLimit;
 import braid.access.Security;
 import braid.host.real.Address;
+import braid.host.real.ConnectionLimit;
 import braid.host.real.HandshakeLimits;
 import braid.host.real.NetworkOptions;
 import braid.host.real.WrongProtocol;

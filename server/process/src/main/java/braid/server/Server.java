@@ -1,6 +1,5 @@
 package braid.server;
 
-import java.util.ServiceLoader;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;

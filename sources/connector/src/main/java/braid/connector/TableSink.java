@@ -47,12 +47,13 @@ final class TableSink implements ChangeSink {
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
         this.progress = new ProgressWriter(client, writer, spec, targets, positions);
-        Optional<StateFormat.State> stored = writer.lastCheckpoint()
-                .flatMap(checkpoint -> StateFormat.read(checkpoint.state(), source.identity()));
-        hasBegun = stored.filter(state -> state.beginning() == source.beginning().ticket())
+        Optional<StateFormat.State> stored =
+                writer.lastCheckpoint().flatMap(checkpoint -> StateFormat.read(checkpoint.state(), source.identity()));
+        hasBegun = stored.filter(
+                        state -> state.beginning() == source.beginning().ticket())
                 .isPresent();
-        latest = stored.map(state -> state.checkpoint()
-                .suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
+        latest = stored.map(state ->
+                state.checkpoint().suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
     }
 
     /** Returns whether the checkpoint is of the source's present history. */

@@ -1,6 +1,7 @@
 package braid.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.jspecify.annotations.Nullable;
 
 /**

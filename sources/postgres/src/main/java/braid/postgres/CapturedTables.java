@@ -87,7 +87,8 @@ final class CapturedTables {
         suspended.forEach((id, suspension) -> gone.put(id, suspension.table()));
         for (TableSurvey.Finding found : findings) {
             gone.computeIfPresent(
-                    found.table().id(), (id, known) -> known.root().equals(found.table().root()) ? null : known);
+                    found.table().id(),
+                    (id, known) -> known.root().equals(found.table().root()) ? null : known);
         }
         Map<String, Table> nowCaptured = new HashMap<>();
         Map<String, Suspension> nowSuspended = new HashMap<>();

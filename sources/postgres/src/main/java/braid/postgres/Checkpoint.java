@@ -1,10 +1,10 @@
 package braid.postgres;
 
-import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * All that a capture needs to go on after one transaction. It is plain data, which Jackson can write and read.

@@ -87,10 +87,7 @@ final class Copier {
         if (waiting.size() > MOST_REREADS) {
             rereads.remove(table.id());
             // A copy that is under way goes on, or steady updates would keep it from ever ending.
-            copies.merge(
-                    table.id(),
-                    new Copy(position, List.of(), false),
-                    (running, fresh) -> running.andAgain());
+            copies.merge(table.id(), new Copy(position, List.of(), false), (running, fresh) -> running.andAgain());
         }
     }
 

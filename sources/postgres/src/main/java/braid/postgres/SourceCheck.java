@@ -68,7 +68,8 @@ public final class SourceCheck {
                 return List.of("The server is PostgreSQL " + version + ". Upgrade it to 14 or later.");
             }
             SourceCheck check = new SourceCheck(source);
-            check.problems.addAll(database.row(SERVER, check::ofServer, source.slot(), source.slot(), source.slot() + " "));
+            check.problems.addAll(
+                    database.row(SERVER, check::ofServer, source.slot(), source.slot(), source.slot() + " "));
             check.checkSlot(database);
             check.checkTables(database, ofEachTable);
             return check.problems;

@@ -1,14 +1,14 @@
 package braid.postgres;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.HexFormat;
 import static braid.postgres.SourceException.invalid;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What to capture. It holds no secret.
@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  * @param excluded patterns of the tables that are left out even so
  * @param epoch rises from one process that runs the source to the next, which ends the connections of those before
  */
-public record SourceConfig(String name, DatabaseUrl url, Password password, List<String> tables, List<String> excluded, long epoch) {
+public record SourceConfig(
+        String name, DatabaseUrl url, Password password, List<String> tables, List<String> excluded, long epoch) {
     /** The epoch of a process that only looks at the database, or removes the source. No other ends its connections. */
     public static final long LAST_EPOCH = Long.MAX_VALUE;
 
@@ -30,7 +31,8 @@ public record SourceConfig(String name, DatabaseUrl url, Password password, List
         if (!name.matches("[a-z0-9_]{1,40}")) {
             throw invalid("A source's name has 1 to 40 lower-case letters, digits and underscores.");
         }
-        if (tables.isEmpty() || !Stream.concat(tables.stream(), excluded.stream()).allMatch(pattern -> pattern.contains("."))) {
+        if (tables.isEmpty()
+                || !Stream.concat(tables.stream(), excluded.stream()).allMatch(pattern -> pattern.contains("."))) {
             throw invalid("Name each table with its schema, such as public.orders, public.* or *.*.");
         }
         tables = List.copyOf(tables);
