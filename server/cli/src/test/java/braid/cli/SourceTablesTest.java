@@ -107,6 +107,7 @@ final class SourceTablesTest extends SourceFixture {
                 alter table orders replica identity full; insert into stock values (1), (2);
                 insert into orders select n, 'placed', %s from generate_series(1, 12) n""".formatted(text(3)));
         add().succeeded();
+        awaitEqual("orders");
         sql("update orders set status = 'paid' where id = 1; delete from orders where id > 2");
         sql("insert into stock values (3)");
         awaitEqual("orders");

@@ -68,6 +68,7 @@ final class TableSink implements ChangeSink {
 
     @Override
     public void accept(CapturedChange change) throws InterruptedException {
+        change.requireWithinLimits();
         String table = nameOf(change.definition());
         progress.onChange();
         switch (change.op()) {

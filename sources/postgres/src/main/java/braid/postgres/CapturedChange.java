@@ -46,7 +46,8 @@ public record CapturedChange(Position position, Op op, Table definition, byte @N
         return definition.id();
     }
 
-    void requireWithinLimits() {
+    /** For a sink that has these limits. */
+    public void requireWithinLimits() {
         if (key != null && (value.length > MOST_BYTES || key.length > MOST_KEY_BYTES)) {
             throw SourceException.tooLarge("A change of the row %s of %s has %d bytes, and its key %d."
                     .formatted(

@@ -29,7 +29,6 @@ final class Output {
 
     void hand(CapturedChange change) throws InterruptedException {
         if (change.position().compareTo(handed) > 0) {
-            change.requireWithinLimits();
             sink.accept(change);
             handed = change.position();
         }

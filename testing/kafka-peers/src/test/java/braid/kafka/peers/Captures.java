@@ -25,14 +25,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /** PostgreSQL, and stock Debezium under stock Kafka Connect, with the files that the manual shows. */
-abstract class Captures extends Copies {
-    static final String VISITS = "copy.public.visits";
+abstract class Captures extends Peers {
+    static final Path EXAMPLES = Path.of("../../frontends/kafka/examples").toAbsolutePath();
 
     static final Duration OFTEN = Duration.ofMillis(200);
     static final Duration NEVER = Duration.ofDays(1);
-
-    /** 64 KB that do not compress, so PostgreSQL stores them outside their row. */
-    static final String LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 2000) n)";
 
     final ObjectMapper json = new ObjectMapper();
     final List<String> events = new ArrayList<>();
@@ -42,73 +39,11 @@ abstract class Captures extends Copies {
     @BeforeEach
     void startPostgres() throws Exception {
         postgres = new Postgres(folder);
-        postgres.executeFile(EXAMPLES.resolve("migrations.sql"));
     }
 
     @AfterEach
     void stopPostgres() throws IOException {
         postgres.close();
-    }
-
-    void awaitSnapshots(int count) throws Exception {
-        awaitTable("copy.notifications");
-        List<String> notices = new ArrayList<>();
-        try (var consumer = consumerOf(kafkaServers(), "copy.notifications")) {
-            await(count + " snapshots", () -> {
-                consumer.poll(Duration.ofMillis(100)).forEach(record -> notices.add(record.value()));
-                return notices.stream()
-                                .filter(notice -> notice.contains("\"type\":\"COMPLETED\""))
-                                .count()
-                        >= count;
-            });
-        }
-    }
-
-    String errorOfCopying(String table) throws Exception {
-        awaitTable("copy.public." + table);
-        Program replica = startReplicaIn(table + ".db", "copy.public." + table, "--allow=copy.public." + table + ".v");
-        await("the copy's error", () -> !replica.process().isAlive());
-        return replica.output();
-    }
-
-    Program takeANewSnapshot() throws Exception {
-        forgetTheSnapshot();
-        return startCopying();
-    }
-
-    void forgetTheSnapshot() throws Exception {
-        connect.kill();
-        Files.deleteIfExists(folder.resolve("connect.offsets"));
-        await(
-                "the slot's release",
-                () -> postgres.query("select 1 from pg_replication_slots where active")
-                        .isEmpty());
-        postgres.query("select pg_drop_replication_slot('copy')");
-    }
-
-    Program startReplica() throws IOException {
-        return startReplica(ORDERS);
-    }
-
-    Program startReplica(String... topics) throws IOException {
-        return startReplicaIn("shop.db", topics);
-    }
-
-    Program startCopying(String... options) throws Exception {
-        startConnect(NEVER);
-        awaitTable(ORDERS);
-        awaitTable("copy.notifications");
-        Program replica = startReplica(
-                Stream.concat(Stream.of(ORDERS), Stream.of(options)).toArray(String[]::new));
-        awaitEqualRows(replica);
-        return replica;
-    }
-
-    /** Starts the copy's connector. */
-    void startConnect(Duration storeEvery, String... settings) throws IOException {
-        startWorker(
-                storeEvery,
-                connector("copy.properties", "signal.data.collection=public.signals", String.join("\n", settings)));
     }
 
     String connector(String example, String... settings) throws IOException {
@@ -179,27 +114,6 @@ abstract class Captures extends Copies {
         } catch (EOFException | StreamCorruptedException cutShort) {
             return false;
         }
-    }
-
-    void awaitEqualRows(Program replica) throws Exception {
-        awaitRows(replica, "select row_to_json(orders) from orders order by id");
-    }
-
-    void awaitRows(Program replica, String query) throws Exception {
-        List<JsonNode> source = parse(postgres.query(query));
-        await("a copy that equals the source", () -> {
-            connect.requireUp();
-            replica.requireUp();
-            return parse(rowsInCopy()).equals(source);
-        });
-    }
-
-    private List<JsonNode> parse(List<String> texts) throws IOException {
-        List<JsonNode> parsed = new ArrayList<>();
-        for (String text : texts) {
-            parsed.add(json.readTree(text));
-        }
-        return parsed;
     }
 
     void readUntil(Reader feed, String... wanted) throws Exception {

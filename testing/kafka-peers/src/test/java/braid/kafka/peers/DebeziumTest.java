@@ -1,5 +1,6 @@
 package braid.kafka.peers;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
@@ -56,21 +57,18 @@ class DebeziumTest extends Captures {
     }
 
     @Test
-    void noDeleteIsLostToANewSnapshotForTheCopyOrForATeam() throws Exception {
+    void noDeleteIsLostToASnapshotOrToAConnectThatHasLostItsPosition() throws Exception {
         postgres.execute("create table orders (id int primary key); insert into orders select generate_series(1, 20)");
-        startBothConnectors();
-        awaitTable(ORDERS);
-        awaitTable("copy.notifications");
-        Program replica = startReplica();
-        awaitEqualRows(replica);
+        startCapture(NEVER);
         askForASnapshot();
         awaitTable(SHOP_ORDERS);
         Reader feed = braid.reader(ReadOptions.feed(SHOP_ORDERS));
         readUntil(feed, "1 r", "20 r");
 
-        forgetTheSnapshot();
+        connect.kill();
+        Files.deleteIfExists(folder.resolve("connect.offsets"));
         postgres.execute("delete from orders where id <= 10");
-        startBothConnectors();
+        startCapture(NEVER);
         askForASnapshot();
         postgres.execute("insert into orders values (21)");
 
@@ -82,7 +80,20 @@ class DebeziumTest extends Captures {
             readUntil(feed);
             return eventsOf(20).size() > 1;
         });
-        awaitEqualRows(replica);
+    }
+
+    @Test
+    void aNullStaysNullAndAValueThatCannotBeConvertedStopsTheConnector() throws Exception {
+        postgres.execute("create table orders (id int primary key, state text default 'placed', prices numeric[])");
+        startCapture(NEVER);
+        postgres.execute("insert into orders values (1, null)");
+        awaitTable(SHOP_ORDERS);
+        readUntil(braid.reader(ReadOptions.feed(SHOP_ORDERS)), "1 c null");
+
+        postgres.execute("insert into orders values (2, 'placed', '{1,NaN}')");
+
+        await("the connector's error", () -> connect.output().contains("Task is being killed"));
+        assertThat(connect.output()).contains("public.orders.prices");
     }
 
     @Test
@@ -107,11 +118,6 @@ class DebeziumTest extends Captures {
 
     private void startCapture(Duration storeEvery, String... settings) throws Exception {
         startWorker(storeEvery, connector("debezium.properties", settings));
-        awaitTheSlot();
-    }
-
-    private void startBothConnectors() throws Exception {
-        startWorker(NEVER, connector("debezium.properties"), connector("copy.properties"));
         awaitTheSlot();
     }
 

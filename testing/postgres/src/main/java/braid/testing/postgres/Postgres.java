@@ -74,12 +74,6 @@ public final class Postgres implements AutoCloseable {
         }
     }
 
-    /** Runs a file through psql, which gives each statement its own transaction. */
-    public void executeFile(Path file) throws IOException {
-        String database = "postgresql://postgres@127.0.0.1:" + port + "/postgres";
-        run(new ProcessBuilder(locate("psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=" + file, database));
-    }
-
     /** Returns the first column of each row. */
     public List<String> query(String sql) throws SQLException {
         List<String> values = new ArrayList<>();
