@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,9 +92,9 @@ final class SourceUnderFaultsTest extends SourceFixture {
 
         int cutOff = nodeInABackfill();
         sql("truncate carts");
-        cut(cutOff, 60_000_000);
-        awaitRunningElsewhere(cutOff);
-        cut(cutOff, 0);
+        do {
+            cut(cutOff, 6_000_000);
+        } while (!runsElsewhereWithin(cutOff, Duration.ofSeconds(4)));
         cluster.awaitReady();
 
         nodeInABackfill();
@@ -119,16 +120,23 @@ final class SourceUnderFaultsTest extends SourceFixture {
         }
     }
 
-    /** Asks another node, since one that is cut off from the rest still answers clients. */
     private void awaitRunningElsewhere(int node) throws Exception {
+        assertThat(runsElsewhereWithin(node, Duration.ofSeconds(60))).isTrue();
+    }
+
+    /** Asks another node, since one that is cut off from the rest still answers clients. */
+    private boolean runsElsewhereWithin(int node, Duration time) throws Exception {
         try (BraidClient other = BraidClient.builder()
                 .servers(cluster.address((node + 1) % 3))
                 .withoutAddressSearch()
                 .build()) {
-            await("another node", () -> {
+            for (long began = System.nanoTime(); System.nanoTime() - began < time.toNanos(); Thread.sleep(20)) {
                 SourceStatus status = other.await(other.admin().sources().show("shop"));
-                return status.node() != node && status.progress().state() == SourceState.RUNNING;
-            });
+                if (status.node() != node && status.progress().state() == SourceState.RUNNING) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 

@@ -1,10 +1,10 @@
 package braid.kafka.peers;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
