@@ -61,8 +61,8 @@ public final class SourceEditor {
         CompletableFuture<Integer> checked = catalog.get(Source.KIND, spec.name()) == null
                 ? findNodeFor(spec)
                 : Futures.refused(ErrorCode.BUSY, "The name '" + spec.name() + "' is just being given up.");
-        return checked.handle((node, refusal) -> checked)
-                .thenCompose(done -> editor.order(subject(spec.name()), add.ticket(), draft -> add(draft, add, done)));
+        return checked.handle((node, refusal) -> spec)
+                .thenCompose(ended -> editor.order(subject(spec.name()), add.ticket(), draft -> add(draft, add, checked)));
     }
 
     private void add(Draft draft, AddSource add, CompletableFuture<Integer> checkedNode) {
