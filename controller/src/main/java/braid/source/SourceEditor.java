@@ -62,7 +62,8 @@ public final class SourceEditor {
                 ? findNodeFor(spec)
                 : Futures.refused(ErrorCode.BUSY, "The name '" + spec.name() + "' is just being given up.");
         return checked.handle((node, refusal) -> spec)
-                .thenCompose(ended -> editor.order(subject(spec.name()), add.ticket(), draft -> add(draft, add, checked)));
+                .thenCompose(
+                        ended -> editor.order(subject(spec.name()), add.ticket(), draft -> add(draft, add, checked)));
     }
 
     private void add(Draft draft, AddSource add, CompletableFuture<Integer> checkedNode) {
