@@ -1,62 +1,80 @@
 package braid.peer;
 
-import braid.link.LinkProtocol.Load;
-
 /**
- * The one rule for how long busy senders batch. A round costs about the same however few changes are in it, so the tick
- * is the cost of a round divided by the cores that rounds may take. Those shrink with what the busiest node has to spare.
+ * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
+ * that leaves every loop and every machine time for its rounds once more. Where rounds are all the work, that is half of its time.
  *
- * <p>A round's parts are counted rather than timed, so the rule works in the simulation and one slow moment does not move
- * it. The prices are from journal/batch-interval.md.
+ * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price moves
+ * the limit only between a half and eight ninths. See journal/measured-tick.md.
  */
 final class BatchInterval {
+    /** With less, several leaders would seldom propose within one tick, and mergers would have to ask them to close. */
     private static final long SHORTEST_MICROS = 2_000;
+
     private static final long LONGEST_MICROS = 20_000;
 
     /** One write to a socket, and waking its reader. */
     static final long MESSAGE_MICROS = 25;
 
-    /** Passing on, checking, remembering and answering one writer's batch for one shard. */
-    private static final long BATCH_MICROS = 6;
+    /** What one writer's batch for one shard costs a proxy, and each replica. */
+    static final long BATCH_MICROS = 2;
 
-    /** A shard's entry on three replicas, and its pages. Every shard counts, so that a sudden load finds a safe tick. */
-    private static final long ENTRY_MICROS = 500;
+    /** One replica's entry, with its part of a sync and of the pages. */
+    static final long ENTRY_MICROS = 150;
 
-    private static final double CORES_FOR_A_CLUSTER = 2.75;
-    private static final double CORES_FOR_A_NODE = 0.03;
+    /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
+    private static final int LEAST_PART_OF_WORK = 8;
 
-    /** A node that is busier than this is busy with its changes, and a still longer tick would only add to their wait. */
-    private static final int MOST_BUSY_PERCENT = 75;
+    /** A leader that takes longer than so many ticks to commit is behind, or is given too little time to run. */
+    private static final int TICKS_FOR_A_COMMIT = 4;
+
+    /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
+    private static final long RESERVE_MICROS_A_REPLICA = 40;
+
+    /** Code that is not compiled yet needs so many times that reserve. */
+    private static final int COLD_FACTOR = 4;
+
+    /** So many measurements are averaged, so that a burst of compiling or collecting does not count as load. */
+    private static final int SMOOTHING = 4;
 
     private static final long STEP_MICROS = 500;
 
     private BatchInterval() {}
 
-    /** Returns the tick that suits a load. It passes the longest only if entries alone would take twice the cores. */
-    static long suiting(Load load, int shards, int nodes) {
-        double cores = CORES_FOR_A_CLUSTER + nodes * CORES_FOR_A_NODE;
-        double spare = 1 - Math.min(MOST_BUSY_PERCENT, load.busyPercent()) / 100.0;
-        long entries = shards * ENTRY_MICROS;
-        long round = entries + load.messages() * MESSAGE_MICROS + load.batches() * BATCH_MICROS;
-        double longest = Math.max(LONGEST_MICROS, Math.min(2 * LONGEST_MICROS, entries / (2 * cores)));
-        return inSteps(Math.max(SHORTEST_MICROS, Math.min(longest, round / (cores * spare))));
+    /**
+     * Returns the tick that a node needs, from what it has measured at the present one.
+     *
+     * @param busy the share of its time that the loop or the machine works, whichever is more
+     * @param roundsPart the part of the node's work that rounds make
+     * @param commitMicros how long its entries took on average
+     */
+    static double needed(long tick, double busy, double roundsPart, double commitMicros) {
+        double room = Math.min(1 + Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
+        return Math.min(LONGEST_MICROS, Math.max(tick * busy * room, commitMicros / TICKS_FOR_A_COMMIT));
     }
 
-    /**
-     * Returns the tick for the next second. Senders are out of step for a moment after a change, and its effect is
-     * measured only seconds later. So a small difference is ignored, and the tick shortens a part of the way at a time.
-     */
-    static long next(long present, long suiting) {
-        if (suiting > present + present / 8 + STEP_MICROS || suiting >= Math.max(present, LONGEST_MICROS)) {
-            return suiting;
-        }
-        if (suiting < present - present / 8) {
-            return present - Math.max(STEP_MICROS, inSteps((present - suiting) / 4.0));
-        }
-        return present;
+    /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
+    static long reserve(double replicas, boolean cold) {
+        double warm = Math.min(2 * LONGEST_MICROS, replicas * RESERVE_MICROS_A_REPLICA);
+        return inSteps(cold ? Math.max(warm, Math.min(LONGEST_MICROS, COLD_FACTOR * warm)) : warm);
+    }
+
+    /** Returns the new average of what a node needs. A large change counts at once. */
+    static double smoothed(double average, double needed, long tick) {
+        return isFarTooShort(tick, needed) ? needed : Math.min(average + (needed - average) / SMOOTHING, 2 * needed);
+    }
+
+    static boolean isFarTooShort(long tick, double needed) {
+        return needed > 1.5 * tick;
+    }
+
+    /** Returns the next tick. Senders are out of step for a moment after a change, so a small difference is ignored. */
+    static long next(long present, long needed) {
+        boolean differs = needed > present + present / 8 || needed < present - present / 5;
+        return differs || inSteps(needed) >= LONGEST_MICROS ? inSteps(needed) : present;
     }
 
     private static long inSteps(double micros) {
-        return Math.round(micros / STEP_MICROS) * STEP_MICROS;
+        return Math.max(SHORTEST_MICROS, (long) Math.ceil(micros / STEP_MICROS) * STEP_MICROS);
     }
 }

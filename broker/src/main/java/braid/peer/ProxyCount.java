@@ -11,7 +11,6 @@ final class ProxyCount {
     /** With more cores than this, the node's loop is the limit. */
     private static final int MOST_CORES = 10;
 
-    private static final long BATCH_MICROS = 2;
     private static final long BYTES_A_MICROSECOND = 250;
 
     /** So many can bear a sudden load for the seconds in which it is measured. */
@@ -34,7 +33,7 @@ final class ProxyCount {
 
     /** Returns what it costs to take a writer's message, pass it on and answer it. */
     static long costMicros(int batches, long bytes) {
-        return 2 * BatchInterval.MESSAGE_MICROS + batches * BATCH_MICROS + bytes / BYTES_A_MICROSECOND;
+        return 2 * BatchInterval.MESSAGE_MICROS + batches * BatchInterval.BATCH_MICROS + bytes / BYTES_A_MICROSECOND;
     }
 
     static int atFirst(int nodes) {

@@ -1,8 +1,8 @@
 package braid.peer;
 
 import braid.catalog.Catalog;
+import braid.config.NodeConfig;
 import braid.host.Host;
-import braid.host.Host.CpuTime;
 import braid.link.LinkProtocol.Load;
 import braid.link.LinkProtocol.Time;
 import braid.link.Links;
@@ -11,52 +11,43 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Measures what a round costs this node, and adds what the nodes that follow its {@link TickClock} report. The sums go up with
- * each reading of the beat, and the node at the top applies the rules of {@link BatchInterval} and {@link ProxyCount}.
+ * Adds up the load of this node and of those that follow its {@link TickClock}. The result goes up with each reading of the beat,
+ * and the node at the top decides the tick and the {@link ProxyCount}.
  */
 public final class RoundMeter {
     /** Short, so that a sudden load is met soon. */
     private static final long PERIOD_MICROS = 250_000;
 
-    private static final long REPORTS_LAST_MICROS = 3_000_000;
+    private static final long REPORTS_LAST_MICROS = 1_500_000;
 
-    /** So many periods are averaged, so that a burst of compiling or collecting does not count as load. */
-    private static final int SMOOTHING = 12;
-
-    /** A loop that is this busy for a whole period is behind, and that counts at once. */
-    private static final double FULL_LOOP = 0.85;
-
-    /** A new process runs code that is not yet compiled. It counts as this busy, and ever less once it has work. */
-    private static final double COLD_PERCENT = 150;
+    /** A little under a second, for which the number of proxies holds. */
+    private static final long PROXIES_HOLD_MICROS = 900_000;
 
     private record Report(Load load, long heardAt) {}
 
     private final Host host;
     private final Catalog catalog;
-    private final Links links;
+    private final TickNeed need;
     private final TickClock beat;
+
+    /** If above 0, the tick whatever the load. */
     private final long fixedTickMicros;
+
     private final Map<Integer, Report> reports = new HashMap<>();
     private long measuredAt;
-    private CpuTime used;
-    private double busy;
-    private double coldPercent;
-    private long batches;
+    private long proxiesDueAt;
     private long proxyMicros;
     private final ProxyCount proxyCount;
     private Load own = Load.NONE;
 
-    /** Makes a meter. With a {@code fixedTickMicros} above 0, that is the node's tick whatever the load. */
-    public RoundMeter(Host host, Catalog catalog, Links links, TickClock beat, long fixedTickMicros) {
+    public RoundMeter(Host host, Catalog catalog, Links links, TickClock beat, NodeConfig config) {
         this.host = host;
         this.proxyCount = new ProxyCount(host.cores());
         this.catalog = catalog;
-        this.links = links;
+        this.need = new TickNeed(host, catalog, links, config.id());
         this.beat = beat;
-        this.fixedTickMicros = fixedTickMicros;
+        this.fixedTickMicros = config.tuning().tickMicros();
         this.measuredAt = host.loop().nowMicros();
-        this.used = host.cpuTime();
-        this.coldPercent = used.loopMicros() > 0 ? COLD_PERCENT : 0; // A simulated host has nothing to compile.
         host.loop().every(PERIOD_MICROS, this::measure);
     }
 
@@ -65,7 +56,7 @@ public final class RoundMeter {
         if (fixedTickMicros > 0) {
             return fixedTickMicros;
         }
-        return beat.tickMicros() > 0 ? beat.tickMicros() : suiting(Load.NONE);
+        return beat.tickMicros() > 0 ? beat.tickMicros() : need.reserveMicros();
     }
 
     /** Returns how many proxies each level of the routing tree uses. */
@@ -80,13 +71,25 @@ public final class RoundMeter {
 
     /** Counts a writer's message, with the bytes that this node must pass on. */
     public void onWrite(int batchCount, long bytes) {
-        batches += batchCount;
+        need.count(0, batchCount);
         proxyMicros += ProxyCount.costMicros(batchCount, bytes);
+    }
+
+    /** Counts an entry that a replica here has applied. */
+    public void onApplied(int batchCount) {
+        need.count(1, batchCount);
+    }
+
+    /** Notes how long a leader here took to make an entry and commit it. */
+    public void onCommitted(long tookMicros) {
+        need.onCommitted(tookMicros);
     }
 
     public void onReport(int node, Load load) {
         reports.put(node, new Report(load, host.loop().nowMicros()));
-        hurryIfOverrun();
+        if (fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), load.tickMicros())) {
+            beat.hurry();
+        }
     }
 
     /** Returns the load of this node and of all that report to it. */
@@ -96,53 +99,30 @@ public final class RoundMeter {
         return reports.values().stream().map(Report::load).reduce(own, Load::plus);
     }
 
-    /** Returns what the whole cluster should take up, if this node is at the top. */
+    /** Returns what the whole cluster should take up, if this node is at the top. Without changes the tick stays, for when they resume. */
     public Time decide() {
         Load load = load();
-        return new Time(
-                host.loop().wallMicros(),
-                fixedTickMicros > 0 ? fixedTickMicros : BatchInterval.next(tickMicros(), suiting(load)),
-                proxyCount.next(proxies(), load.proxyMicros(), catalog.nodes()));
-    }
-
-    /** News goes up at once if even this part of the load needs a much longer tick. */
-    private void hurryIfOverrun() {
-        if (fixedTickMicros == 0 && suiting(load()) > tickMicros() * 3 / 2) {
-            beat.hurry();
+        long tick = tickMicros();
+        if (fixedTickMicros == 0) {
+            long needed = load.tickMicros() > 0 ? load.tickMicros() : Math.max(tick, need.reserveMicros());
+            tick = BatchInterval.next(tick, needed);
         }
-    }
-
-    private long suiting(Load load) {
-        return BatchInterval.suiting(
-                load.plus(new Load(0, 0, (int) coldPercent, 0)), catalog.foundingShards(), catalog.nodes());
+        int proxies = proxies();
+        if (host.loop().nowMicros() >= proxiesDueAt) {
+            proxiesDueAt = host.loop().nowMicros() + PROXIES_HOLD_MICROS;
+            proxies = proxyCount.next(proxies, load.proxyMicros(), catalog.nodes());
+        }
+        return new Time(host.loop().wallMicros(), tick, proxies);
     }
 
     private void measure() {
         long period = Math.max(1, host.loop().nowMicros() - measuredAt);
-        CpuTime before = used;
         measuredAt += period;
-        used = host.cpuTime();
-        double loopBusy = (double) (used.loopMicros() - before.loopMicros()) / period;
-        busy += (Math.max(loopBusy, (double) (used.perCoreMicros() - before.perCoreMicros()) / period) - busy)
-                / SMOOTHING;
-        if (loopBusy >= FULL_LOOP) {
-            busy = Math.max(busy, loopBusy);
-        }
-        long rounds = Math.max(1, period / tickMicros());
-        own = new Load(
-                links.takeMessagesInARound(rounds),
-                (int) (batches / rounds),
-                (int) (100 * busy),
-                proxyMicros * 1_000_000 / period);
-        batches = 0;
+        need.measure(period, tickMicros());
+        own = new Load(need.micros(), proxyMicros * 1_000_000 / period);
         proxyMicros = 0;
-        Load all = load();
-        if (all.proxyMicros() > 0 || all.messages() > 0) {
-            coldPercent -= coldPercent / SMOOTHING;
-        }
-        if (own.messages() > 0) {
-            beat.keepUp();
-            hurryIfOverrun();
+        if (need.hasRounds()) {
+            beat.hurry();
         }
     }
 }

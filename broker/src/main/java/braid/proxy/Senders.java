@@ -97,7 +97,7 @@ final class Senders {
             List<Ack> answers = sender.answers;
             sender.answers = new ArrayList<>(answers.size());
             if (sender.link.isWritable()) { // One that does not read its answers will send again, and be answered then.
-                sender.link.send(new Written(answers));
+                sender.link.send(new Written(answers, (int) context.tickMicros()));
             }
         }
     }

@@ -68,7 +68,6 @@ final class PendingEntry {
     /** The sessions with a refused batch. Their later ones are out of turn. */
     private @Nullable LongHashSet interrupted;
 
-    /** For the trace. */
     long gatheredAt;
 
     private Bytes payload = Bytes.EMPTY;

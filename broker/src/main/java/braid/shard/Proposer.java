@@ -43,7 +43,7 @@ final class Proposer {
     private static final long NO_NUMBER = Long.MIN_VALUE;
 
     /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
-    private record Proposal(long index, long term, List<Write> writes, CompletableFuture<Long> applied) {}
+    private record Proposal(long index, long term, List<Write> writes, CompletableFuture<Long> applied, long draftedAt) {}
 
     private final Shard shard;
     private final Replica replica;
@@ -189,7 +189,7 @@ final class Proposer {
                 leading.context.host().calculator(),
                 shard.room().kib(),
                 shard.writerRoom().mostSessionsOf(shard));
-        draft.gatheredAt = tracer.now();
+        draft.gatheredAt = nowMicros();
         drafts.add(draft);
         return draft;
     }
@@ -236,7 +236,7 @@ final class Proposer {
             }
         }
         trace(draft, stamp);
-        proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
+        proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry, draft.gatheredAt));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
     }
@@ -314,7 +314,7 @@ final class Proposer {
     private CompletableFuture<Long> proposeEntry(Command command) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
         long index = replica.propose(nextStamp(), Records.encode(Command.class, command));
-        proposed.add(new Proposal(index, replica.term(), List.of(), applied));
+        proposed.add(new Proposal(index, replica.term(), List.of(), applied, nowMicros()));
         return applied;
     }
 
@@ -323,6 +323,7 @@ final class Proposer {
         if (proposedDates != null && shard.dates().leadMillis() >= proposedDates.leadMillis()) {
             proposedDates = null;
         }
+        leading.context.rounds().onApplied(sequencer.batches());
         Proposal proposal = proposed.peek();
         if (proposal == null || proposal.index > entry.index()) {
             return;
@@ -332,6 +333,7 @@ final class Proposer {
             return;
         }
         proposed.remove();
+        leading.context.rounds().onCommitted(nowMicros() - proposal.draftedAt);
         LeaderTime now = shard.tenure().now();
         LogPoint end = LossJudge.endOf(shard);
         int saved = 0;
@@ -467,6 +469,10 @@ final class Proposer {
 
     private static int weightOf(Batch batch) {
         return batch.changes().length() + BATCH_OVERHEAD_BYTES;
+    }
+
+    private long nowMicros() {
+        return leading.context.loop().nowMicros();
     }
 
     long nextStamp() {

@@ -100,6 +100,11 @@ final class Sequencer {
         }
     }
 
+    /** Returns how many batches the entry had. */
+    int batches() {
+        return Math.max(0, starts.length - 1);
+    }
+
     /** Returns the sequence numbers of a batch of the block, by its place there. */
     long[] sequencesOf(int batch) {
         return Arrays.copyOfRange(sequences, starts[batch], starts[batch + 1]);

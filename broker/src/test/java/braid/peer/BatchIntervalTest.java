@@ -1,39 +1,82 @@
 package braid.peer;
 
+import static braid.peer.BatchInterval.needed;
 import static braid.peer.BatchInterval.next;
-import static braid.peer.BatchInterval.suiting;
+import static braid.peer.BatchInterval.reserve;
+import static braid.peer.BatchInterval.smoothed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.link.LinkProtocol.Load;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchIntervalTest {
-    @Test
-    void theTickGrowsWithTheMessagesOfARoundUpToALimit() {
-        assertThat(IntStream.of(0, 300, 1_000, 50_000).mapToLong(sent -> suiting(new Load(sent, 0, 0, 0), 12, 3)))
-                .isSorted()
-                .doesNotHaveDuplicates()
-                .startsWith(2_000L)
-                .endsWith(20_000L);
+    /** A node whose loop does all its work, and whose tick follows its measurements two periods late. */
+    private static final class Node {
+        long tick;
+        long decided;
+        double average;
+
+        Node(long tick) {
+            this.tick = tick;
+            this.decided = tick;
+            this.average = tick;
+        }
+
+        /** Returns the tick of each of so many periods, at a share of other work and a cost for each round. */
+        List<Long> run(int periods, double otherWork, double roundMicros, double pricedMicros) {
+            List<Long> ticks = new ArrayList<>();
+            for (int period = 0; period < periods; period++) {
+                double busy = Math.min(1, otherWork + roundMicros / tick);
+                average = smoothed(average, needed(tick, busy, pricedMicros / tick / busy, 0), tick);
+                tick = decided;
+                decided = next(decided, (long) average);
+                ticks.add(tick);
+            }
+            return ticks;
+        }
+
+        long settle(double otherWork, double roundMicros) {
+            run(100, otherWork, roundMicros, roundMicros);
+            return tick;
+        }
     }
 
     @Test
-    void halfAsMuchToSpareDoublesTheTick() {
-        assertThat(suiting(new Load(340, 0, 50, 0), 12, 3)).isEqualTo(2 * suiting(new Load(340, 0, 0, 0), 12, 3));
+    void aTickHasRoomForItsRoundTwiceBesideTheOtherWork() {
+        assertThat(new Node(2_000).settle(0, 3_000)).isBetween(5_500L, 7_500L);
+        assertThat(new Node(20_000).settle(0, 3_000)).isBetween(5_500L, 7_500L);
+        assertThat(new Node(2_000).settle(0.5, 3_000)).isBetween(9_500L, 15_000L);
     }
 
     @Test
-    void onlyManyShardsForEachNodeLengthenItBeyondTwentyMilliseconds() {
-        Load crowd = new Load(50_000, 500_000, 100, 0);
-        assertThat(IntStream.of(3, 48, 1_000).mapToLong(nodes -> suiting(crowd, Math.max(12, 2 * nodes), nodes)))
-                .containsOnly(20_000L);
-        assertThat(suiting(crowd, 960, 48)).isEqualTo(40_000);
+    void aNodeThatIsFullOfOtherWorkDoesNotLengthenTheTickForCheapRounds() {
+        assertThat(new Node(20_000).settle(1, 200)).isEqualTo(2_000);
+        assertThat(new Node(2_000).settle(1, 3_000)).isEqualTo(20_000);
+    }
+
+    @Test
+    void aSuddenLoadAndItsEndAreFollowedInAFewPeriods() {
+        Node node = new Node(2_000);
+        assertThat(node.run(5, 0.2, 4_000, 4_000)).last().isEqualTo(8_000L);
+        node.settle(0.2, 4_000);
+        assertThat(node.run(3, 0, 200, 200)).last().isEqualTo(2_000L);
+    }
+
+    /** A process that is stopped four fifths of the time uses little CPU. */
+    @Test
+    void aLeaderThatIsBehindGetsALongTickThoughItSeemsIdle() {
+        assertThat(next(3_000, (long) needed(3_000, 0.2, 0.5, 90_000))).isEqualTo(20_000);
+    }
+
+    @Test
+    void onlyHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
+        assertThat(needed(20_000, 1, 1, 1e6)).isEqualTo(20_000);
+        assertThat(reserve(6, true)).isEqualTo(2_000);
+        assertThat(reserve(3 * 96, false)).isEqualTo(12_000);
+        assertThat(reserve(3 * 96, true)).isEqualTo(20_000);
+        assertThat(reserve(3 * 960, false)).isEqualTo(40_000);
     }
 
     @Test
@@ -41,28 +84,14 @@ class BatchIntervalTest {
         assertThat(next(18_000, 20_000)).isEqualTo(20_000);
     }
 
-    /** A shorter tick makes the nodes busier, which asks for a longer one, and the news is three seconds old. */
     @Test
-    void theTickComesToRestFromAnyStartUnderAnySteadyLoad() {
+    void theTickComesToRestFromAnyStartUnderAnySteadyLoadAndWrongPrices() {
         Random random = new Random(1);
         for (int run = 0; run < 2_000; run++) {
-            int clients = random.nextInt(1_000);
-            double messagesASecond = Math.pow(10, 1 + 3 * random.nextDouble());
-            int busyWithChanges = random.nextInt(90);
-            int loopMicrosARound = random.nextInt(1_000 + 10 * clients);
-            long tick = 2_000 + 500L * random.nextInt(37);
-            ArrayDeque<Long> measured = new ArrayDeque<>(Collections.nCopies(3, tick));
-            List<Long> ticks = new ArrayList<>();
-            double busy = 0;
-            for (int second = 0; second < 120; second++) {
-                long then = measured.remove();
-                int messages = (int) (clients * Math.min(1, messagesASecond * then / 1e6));
-                busy += (Math.min(100, busyWithChanges + 100.0 * loopMicrosARound / then) - busy) / 3;
-                tick = next(tick, suiting(new Load(messages, 2 * messages, (int) busy, 0), 12, 3));
-                measured.add(tick);
-                ticks.add(tick);
-            }
-            assertThat(ticks.subList(60, 120)).as("run %d: %s", run, ticks).containsOnly(tick);
+            double round = 50 + random.nextInt(10_000);
+            Node node = new Node(2_000 + 500L * random.nextInt(37));
+            List<Long> ticks = node.run(240, random.nextDouble(), round, round * (0.3 + 2.7 * random.nextDouble()));
+            assertThat(ticks.subList(120, 240)).as("run %d: %s", run, ticks).containsOnly(node.tick);
         }
     }
 }

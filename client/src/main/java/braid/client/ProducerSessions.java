@@ -41,6 +41,7 @@ final class ProducerSessions {
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
     private long bytesSent;
+    private int namedTickMicros;
 
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
         this.nodes = nodes;
@@ -119,6 +120,13 @@ final class ProducerSessions {
         return bytes;
     }
 
+    /** Returns the tick that an answer has named since the last call, or 0. */
+    int takeNamedTick() {
+        int named = namedTickMicros;
+        namedTickMicros = 0;
+        return named;
+    }
+
     void close(BraidException why) {
         closed = true;
         all.forEach(session -> session.fail(why));
@@ -129,6 +137,7 @@ final class ProducerSessions {
     }
 
     private void onWritten(Link from, Written written) {
+        namedTickMicros = written.tickMicros();
         if (written.acks().stream().anyMatch(ack -> ack.failure() == null)) {
             progress.onSaved(from);
         }

@@ -170,6 +170,8 @@ public final class Writer {
     }
 
     private void onTick() {
+        int named = sessions.takeNamedTick();
+        tickMicros = named > 0 ? named : tickMicros;
         pacer.setTick(tickMicros, 0);
         if (++sendsSinceAsked >= SENDS_FOR_A_READING) {
             beat.keepUp();

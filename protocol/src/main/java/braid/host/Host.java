@@ -1,5 +1,7 @@
 package braid.host;
 
+import org.jspecify.annotations.Nullable;
+
 /** Everything outside a node. */
 public interface Host extends Heap {
     Loop loop();
@@ -24,6 +26,14 @@ public interface Host extends Heap {
     /** Returns what has been used so far. Call it on the loop. A simulated host uses none. */
     default CpuTime cpuTime() {
         return new CpuTime(0, 0);
+    }
+
+    /** The cores on which the process may run, and how many of them some program uses or a virtual machine's host withholds. */
+    record MachineLoad(int cores, double busyCores) {}
+
+    /** Returns the mean since the last call, or null if it is not known. */
+    default @Nullable MachineLoad machineLoad() {
+        return null;
     }
 
     /** Returns the worker of this name, starting it on first use. */

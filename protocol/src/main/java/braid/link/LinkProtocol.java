@@ -210,20 +210,14 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     /**
      * What some nodes have to do.
      *
-     * @param messages how many they send in a tick, counting one at most for each connection
-     * @param batches how many writers' batches they pass on in a tick
-     * @param busyPercent how much of its loop or of its cores the busiest uses
+     * @param tickMicros the longest tick that any of them needs, or 0 if none has changes to handle
      * @param proxyMicros how long they take in a second to pass on what writers send them
      */
-    public record Load(int messages, int batches, int busyPercent, long proxyMicros) {
-        public static final Load NONE = new Load(0, 0, 0, 0);
+    public record Load(long tickMicros, long proxyMicros) {
+        public static final Load NONE = new Load(0, 0);
 
         public Load plus(Load other) {
-            return new Load(
-                    messages + other.messages,
-                    batches + other.batches,
-                    Math.max(busyPercent, other.busyPercent),
-                    proxyMicros + other.proxyMicros);
+            return new Load(Math.max(tickMicros, other.tickMicros), proxyMicros + other.proxyMicros);
         }
     }
 

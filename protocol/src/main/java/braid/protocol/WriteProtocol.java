@@ -329,8 +329,17 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /**
+     * Answers batches.
+     *
+     * @param tickMicros the present tick, so that a busy writer follows a change within a round; or 0
+     */
     @Tag(15)
-    public record Written(List<Ack> acks) implements Message {}
+    public record Written(List<Ack> acks, int tickMicros) implements Message {
+        public Written(List<Ack> acks) {
+            this(acks, 0);
+        }
+    }
 
     /**
      * The outcome of one batch.

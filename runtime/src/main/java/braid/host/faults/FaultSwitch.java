@@ -74,6 +74,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public @Nullable MachineLoad machineLoad() {
+            return host.machineLoad();
+        }
+
+        @Override
         public ComputePool calculator() {
             return host.calculator();
         }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's surroundings on a real machine. */
 public final class RealHost implements Host, AutoCloseable {
@@ -22,6 +23,7 @@ public final class RealHost implements Host, AutoCloseable {
     private final String name;
     private final FileDisk disk;
     private final NettyLoop loop;
+    private final BusyCores busyCores = new BusyCores(Path.of("/proc"));
     private final Map<String, ThreadWorker> workers = new ConcurrentHashMap<>();
 
     private RealHost(String name, FileDisk disk, NettyLoop loop) {
@@ -80,6 +82,11 @@ public final class RealHost implements Host, AutoCloseable {
         long process = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
         return new CpuTime(
                 ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000, process / 1000 / cores());
+    }
+
+    @Override
+    public @Nullable MachineLoad machineLoad() {
+        return busyCores.read();
     }
 
     @Override
