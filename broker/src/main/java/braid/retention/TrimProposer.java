@@ -1,6 +1,7 @@
 package braid.retention;
 
 import braid.catalog.RetentionRules;
+import braid.compaction.TableValues;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
@@ -180,7 +181,7 @@ final class TrimProposer {
         TableStamps through = inEndedFiles(shard, agreed.old().max(wish.excessThrough()));
         pending(shard, through);
         PendingTrim due = pendingTrims.stream()
-                .filter(pending -> now >= pending.atMicros)
+                .filter(pending -> now >= pending.atMicros && isCompacted(shard, pending.through))
                 .reduce((first, later) -> later)
                 .orElse(null);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
@@ -246,7 +247,7 @@ final class TrimProposer {
                 context.loop(),
                 settingsCheck.confirm(rules),
                 inForce -> {
-                    if (!inForce || !pendingTrims.contains(pending)) {
+                    if (!inForce || !pendingTrims.contains(pending) || !isCompacted(shard, through)) {
                         return;
                     }
                     // To wait for the last trim would keep all later ones a round behind.
@@ -261,10 +262,15 @@ final class TrimProposer {
                                         trimmingThrough.equals(through) ? TableStamps.NONE : trimmingThrough);
                     }
                     if (pendingThrough > 0) {
-                        announce(shard, new TrimPending(shard.id(), pendingThrough));
+                        boolean mayGoAhead = isCompacted(shard, TableStamps.ofAll(pendingThrough));
+                        announce(shard, new TrimPending(shard.id(), mayGoAhead ? pendingThrough : through.all()));
                     }
                 },
                 context.loop()::fail);
+    }
+
+    private boolean isCompacted(Shard shard, TableStamps through) {
+        return TableValues.allowTrim(shard, context.catalog(), through::of);
     }
 
     /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */

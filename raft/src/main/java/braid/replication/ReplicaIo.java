@@ -31,6 +31,8 @@ final class ReplicaIo implements Environment {
 
         long coldStartAfter();
 
+        boolean hasNamedFiles();
+
         void wake();
     }
 
@@ -141,6 +143,11 @@ final class ReplicaIo implements Environment {
     @Override
     public void fetch(Checkpoint checkpoint, int fromNode) {
         owner.fetch(checkpoint, fromNode);
+    }
+
+    @Override
+    public boolean hasNamedFiles() {
+        return owner.hasNamedFiles();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package braid.upkeep;
+package braid.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
