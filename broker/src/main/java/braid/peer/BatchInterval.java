@@ -2,10 +2,11 @@ package braid.peer;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
- * that leaves every loop and every machine time for its rounds once more. Where rounds are all the work, that is half of its time.
+ * that leaves room for rounds that come late: where they are all the work, a loop may be 60% busy and a machine 50%. The less of its work
+ * they are, the busier it may be.
  *
- * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price moves
- * the limit only between a half and eight ninths. See journal/measured-tick.md.
+ * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
+ * moves those limits. See journal/measured-tick.md.
  */
 final class BatchInterval {
     /** With less, several leaders would seldom propose within one tick, and mergers would have to ask them to close. */
@@ -21,6 +22,12 @@ final class BatchInterval {
 
     /** One replica's entry, with its part of a sync and of the pages. */
     static final long ENTRY_MICROS = 150;
+
+    /** The time that a loop keeps free, as a part of that of its rounds. */
+    private static final double ROOM_FOR_ROUNDS = 2.0 / 3;
+
+    /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
+    private static final double MACHINE_FULL_AT = 5.0 / 6;
 
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 8;
@@ -44,12 +51,14 @@ final class BatchInterval {
     /**
      * Returns the tick that a node needs, from what it has measured at the present one.
      *
-     * @param busy the share of its time that the loop or the machine works, whichever is more
+     * @param loopBusy the share of its time that the loop works
+     * @param coresBusy the same of the cores that the node may use
      * @param roundsPart the part of the node's work that rounds make
      * @param commitMicros how long its entries took on average
      */
-    static double needed(long tick, double busy, double roundsPart, double commitMicros) {
-        double room = Math.min(1 + Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
+    static double needed(long tick, double loopBusy, double coresBusy, double roundsPart, double commitMicros) {
+        double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
+        double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
         return Math.min(LONGEST_MICROS, Math.max(tick * busy * room, commitMicros / TICKS_FOR_A_COMMIT));
     }
 

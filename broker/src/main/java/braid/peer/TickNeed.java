@@ -82,10 +82,10 @@ final class TickNeed {
             double perCore = (double) (used.perCoreMicros() - before.perCoreMicros()) / period;
             loop = used.loopMicros() > 0 ? loop : forRounds; // Where no time is measured, the price stands for it.
             double cores = Math.max(loop, perCore * host.cores());
-            double busy = Math.max(Math.max(loop, perCore), machineBusy(cores));
+            double busy = Math.max(perCore, machineBusy(cores));
             double commit = (double) commitMicros / Math.max(1, commits);
             average = BatchInterval.smoothed(
-                    average > 0 ? average : tick, BatchInterval.needed(tick, busy, forRounds / cores, commit), tick);
+                    average > 0 ? average : tick, BatchInterval.needed(tick, loop, busy, forRounds / cores, commit), tick);
         } else {
             average = 0;
         }

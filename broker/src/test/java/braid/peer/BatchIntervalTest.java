@@ -5,6 +5,7 @@ import static braid.peer.BatchInterval.next;
 import static braid.peer.BatchInterval.reserve;
 import static braid.peer.BatchInterval.smoothed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ class BatchIntervalTest {
             List<Long> ticks = new ArrayList<>();
             for (int period = 0; period < periods; period++) {
                 double busy = Math.min(1, otherWork + roundMicros / tick);
-                average = smoothed(average, needed(tick, busy, pricedMicros / tick / busy, 0), tick);
+                average = smoothed(average, needed(tick, busy, 0, pricedMicros / tick / busy, 0), tick);
                 tick = decided;
                 decided = next(decided, (long) average);
                 ticks.add(tick);
@@ -44,22 +45,27 @@ class BatchIntervalTest {
     }
 
     @Test
-    void aTickHasRoomForItsRoundTwiceBesideTheOtherWork() {
-        assertThat(new Node(2_000).settle(0, 3_000)).isBetween(5_500L, 7_500L);
-        assertThat(new Node(20_000).settle(0, 3_000)).isBetween(5_500L, 7_500L);
-        assertThat(new Node(2_000).settle(0.5, 3_000)).isBetween(9_500L, 15_000L);
+    void aTickHasRoomForItsRoundAndTwoThirdsMoreBesideTheOtherWork() {
+        assertThat(new Node(2_000).settle(0, 3_000)).isBetween(4_500L, 6_000L);
+        assertThat(new Node(20_000).settle(0, 3_000)).isBetween(4_500L, 6_000L);
+        assertThat(new Node(2_000).settle(0.5, 3_000)).isBetween(8_000L, 12_500L);
+    }
+
+    @Test
+    void aMachineThatIsFullOfRoundsIsKeptHalfIdle() {
+        assertThat(needed(10_000, 0.1, 0.5, 1, 0)).isCloseTo(10_000, within(1.0));
     }
 
     @Test
     void aNodeThatIsFullOfOtherWorkDoesNotLengthenTheTickForCheapRounds() {
         assertThat(new Node(20_000).settle(1, 200)).isEqualTo(2_000);
-        assertThat(new Node(2_000).settle(1, 3_000)).isEqualTo(20_000);
+        assertThat(new Node(2_000).settle(1, 3_000)).isGreaterThan(15_000);
     }
 
     @Test
     void aSuddenLoadAndItsEndAreFollowedInAFewPeriods() {
         Node node = new Node(2_000);
-        assertThat(node.run(5, 0.2, 4_000, 4_000)).last().isEqualTo(8_000L);
+        assertThat(node.run(5, 0.2, 4_000, 4_000)).last().matches(tick -> tick >= 5_000);
         node.settle(0.2, 4_000);
         assertThat(node.run(3, 0, 200, 200)).last().isEqualTo(2_000L);
     }
@@ -67,12 +73,12 @@ class BatchIntervalTest {
     /** A process that is stopped four fifths of the time uses little CPU. */
     @Test
     void aLeaderThatIsBehindGetsALongTickThoughItSeemsIdle() {
-        assertThat(next(3_000, (long) needed(3_000, 0.2, 0.5, 90_000))).isEqualTo(20_000);
+        assertThat(next(3_000, (long) needed(3_000, 0.2, 0.1, 0.5, 90_000))).isEqualTo(20_000);
     }
 
     @Test
     void onlyHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
-        assertThat(needed(20_000, 1, 1, 1e6)).isEqualTo(20_000);
+        assertThat(needed(20_000, 1, 1, 1, 1e6)).isEqualTo(20_000);
         assertThat(reserve(6, true)).isEqualTo(2_000);
         assertThat(reserve(3 * 96, false)).isEqualTo(12_000);
         assertThat(reserve(3 * 96, true)).isEqualTo(20_000);

@@ -52,6 +52,10 @@ final class ConnectionInput {
         this.requests = new OpenRequests(unanswered);
     }
 
+    boolean leadsToNode() {
+        return toNode;
+    }
+
     void expectNode() {
         toNode = true;
         decoder.expectNode();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection. It owns the channel, from its handshake to its end, and joins the two halves to it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails here ends in a closed channel, which is heard of.
-final class NettyConnection implements Connection {
+final class NettyConnection implements Connection, FlushQueue.Socket {
     private static final long LINGER_MICROS = 2_000_000;
 
     private enum State {
@@ -177,7 +177,13 @@ final class NettyConnection implements Connection {
         input.setNextTurn(executor);
     }
 
-    void flush() {
+    @Override
+    public boolean leadsToNode() {
+        return input.leadsToNode();
+    }
+
+    @Override
+    public void flush() {
         flushWanted = false;
         SocketChannel socket = channel;
         if (socket == null || !socket.isActive() || (secured && records == null)) {

@@ -121,7 +121,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void close() {
         execute(() -> {
-            network.flush();
+            network.flushAll();
             stop();
         });
         if (!isCurrentThread()) {

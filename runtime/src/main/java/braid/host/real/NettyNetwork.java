@@ -33,7 +33,7 @@ final class NettyNetwork implements Network {
     private final NettyLoop loop;
     private final NetworkOptions options;
     private final Frames.Encoder encoder = new Frames.Encoder();
-    private final Queue<NettyConnection> unflushed = new ArrayDeque<>();
+    private final FlushQueue unflushed = new FlushQueue(System::nanoTime);
     private final Queue<NettyConnection> awaited = new ArrayDeque<>();
     private final List<SocketThread> socketThreads = new CopyOnWriteArrayList<>();
     private int nextThread;
@@ -93,17 +93,19 @@ final class NettyNetwork implements Network {
         }
     }
 
-    /** Ends a turn with one write for each connection that was sent something. */
+    /** Ends a turn with one write for each connection that was sent something. Many clients take several turns. */
     void flush() {
         socketThreads.forEach(thread -> thread.there.handOver());
-        flush(awaited);
-        flush(unflushed);
+        FlushQueue.flushAll(awaited);
+        if (unflushed.flushSlice()) {
+            loop.execute(() -> {}); // A loop with a task does not sleep.
+        }
     }
 
-    private static void flush(Queue<NettyConnection> connections) {
-        for (NettyConnection next = connections.poll(); next != null; next = connections.poll()) {
-            next.flush();
-        }
+    /** Writes all that has been sent, before the loop ends. */
+    void flushAll() {
+        flush();
+        unflushed.flushAll();
     }
 
     /**
@@ -112,7 +114,7 @@ final class NettyNetwork implements Network {
      */
     private void flushSoon(NettyConnection dialled) {
         if (awaited.isEmpty()) {
-            loop.execute(() -> flush(awaited));
+            loop.execute(() -> FlushQueue.flushAll(awaited));
         }
         awaited.add(dialled);
     }

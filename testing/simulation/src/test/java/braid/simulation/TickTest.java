@@ -18,7 +18,7 @@ class TickTest extends Story {
         SimReader reader = team().fromLatest().open();
         assertThat(pagesASecond(reader, 2)).isBetween(480, 510);
 
-        List<SimReader> crowd = IntStream.range(0, 150)
+        List<SimReader> crowd = IntStream.range(0, 210)
                 .mapToObj(i -> team().via(node(i % 3)).fromLatest().open())
                 .toList();
         int crowded = pagesASecond(reader, 6);

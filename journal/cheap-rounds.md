@@ -1,0 +1,3 @@
+# What a round costs
+
+Clients are written in slices (`FlushQueue`).

@@ -1,0 +1,3 @@
+# A tick that follows each node
+
+The rule is in `BatchInterval`.
