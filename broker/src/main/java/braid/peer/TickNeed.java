@@ -85,7 +85,9 @@ final class TickNeed {
             double busy = Math.max(perCore, machineBusy(cores));
             double commit = (double) commitMicros / Math.max(1, commits);
             average = BatchInterval.smoothed(
-                    average > 0 ? average : tick, BatchInterval.needed(tick, loop, busy, forRounds / cores, commit), tick);
+                    average > 0 ? average : tick,
+                    BatchInterval.needed(tick, loop, busy, forRounds / cores, commit),
+                    tick);
         } else {
             average = 0;
         }
@@ -100,9 +102,7 @@ final class TickNeed {
     /** No tick relieves a machine of other programs. So it counts only as far as all nodes, and clients as busy as they, could fill it. */
     private double machineBusy(double ownCores) {
         MachineLoad machine = host.machineLoad();
-        return machine == null
-                ? 0
-                : Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
+        return machine == null ? 0 : Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
     }
 
     /** Returns how many nodes have this one's host name. */

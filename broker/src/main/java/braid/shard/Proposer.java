@@ -43,7 +43,8 @@ final class Proposer {
     private static final long NO_NUMBER = Long.MIN_VALUE;
 
     /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
-    private record Proposal(long index, long term, List<Write> writes, CompletableFuture<Long> applied, long draftedAt) {}
+    private record Proposal(
+            long index, long term, List<Write> writes, CompletableFuture<Long> applied, long draftedAt) {}
 
     private final Shard shard;
     private final Replica replica;
@@ -236,7 +237,8 @@ final class Proposer {
             }
         }
         trace(draft, stamp);
-        proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry, draft.gatheredAt));
+        proposed.add(new Proposal(
+                replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry, draft.gatheredAt));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
     }

@@ -79,8 +79,7 @@ public final class Node {
                         catalog.endedHistories()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         TickClock beat = new TickClock(loop, () -> router().readBeat(shards().all()));
-        RoundMeter rounds =
-                new RoundMeter(host, catalog, links, beat, config);
+        RoundMeter rounds = new RoundMeter(host, catalog, links, beat, config);
         context = new NodeContext(
                 host,
                 config,
