@@ -80,7 +80,8 @@ final class BatchInterval {
     /** Returns the next tick. Senders are out of step for a moment after a change, so a small difference is ignored. */
     static long next(long present, long needed) {
         boolean differs = needed > present + present / 8 || needed < present - present / 5;
-        return differs || inSteps(needed) >= LONGEST_MICROS ? inSteps(needed) : present;
+        long suiting = inSteps((double) needed);
+        return differs || suiting >= LONGEST_MICROS ? suiting : present;
     }
 
     private static long inSteps(double micros) {

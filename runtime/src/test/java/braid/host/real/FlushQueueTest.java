@@ -36,7 +36,8 @@ class FlushQueueTest {
 
     /** A capital letter stands for a node. */
     private void add(String names) {
-        for (char name : names.toCharArray()) {
+        for (int i = 0; i < names.length(); i++) {
+            char name = names.charAt(i);
             queue.add(new FlushQueue.Socket() {
                 @Override
                 public boolean leadsToNode() {
