@@ -87,7 +87,7 @@ public final class RoundMeter {
 
     public void onReport(int node, Load load) {
         reports.put(node, new Report(load, host.loop().nowMicros()));
-        if (fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), load.tickMicros())) {
+        if (fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), (double) load.tickMicros())) {
             beat.hurry();
         }
     }
