@@ -123,7 +123,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void close() {
         execute(() -> {
-            network.flush();
+            network.flushAll();
             stop();
         });
         if (!isCurrentThread()) {
