@@ -52,10 +52,10 @@ public final class SnapshotCosts {
             inParallel(part -> write(cluster, keys, part, 2));
             System.out.printf("wrote %,d keys, and a fifth of them again, in %.0f s%n", keys, secondsSince(began));
             startLiveTeam(cluster);
-            for (int round = 0; round < 3; round++) {
-                Thread.sleep(3_000);
+            for (int round = 0; round < 4; round++) {
+                Thread.sleep(round == 0 ? 3_000 : 500);
                 takeP99();
-                Thread.sleep(5_000);
+                Thread.sleep(3_000);
                 double healthy = takeP99();
                 double cpu = cpuSeconds(cluster);
                 began = System.nanoTime();

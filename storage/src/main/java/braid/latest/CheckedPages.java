@@ -12,8 +12,12 @@ public final class CheckedPages {
     static final int STORED_PAGE_BYTES = 16 << 10;
     static final int PAGE_BYTES = STORED_PAGE_BYTES - Integer.BYTES;
 
-    private final Disk disk;
+    /** Each load opens the file, so it takes a few blocks at once. */
+private static final int LEAST_PAGES_A_LOAD = 4;
+
+private final Disk disk;
     private final ValueFile file;
+private byte[] buffer = Bytes.EMPTY.array();
     private Bytes loaded = Bytes.EMPTY;
     private long loadedAt;
 
@@ -24,13 +28,19 @@ public final class CheckedPages {
 
     /** Returns stored pages from an offset at which one begins: so many, or as far as they are there and sound. */
     public static Bytes readSound(Disk disk, ValueFile file, long offset, int pages) {
-        try (Disk.File open = disk.open(file.name().finished())) {
+return readSound(disk, file, offset, pages, Bytes.EMPTY.array());
+}
+
+/** Does the same in a buffer, if that is large enough. */
+private static Bytes readSound(Disk disk, ValueFile file, long offset, int pages, byte[] buffer) {
+try (Disk.File open = disk.open(file.name().finished())) {
             long left = Math.min(open.size(), file.bytes()) - offset;
-            byte[] stored = new byte[(int) Math.max(0, Math.min(left, (long) pages * STORED_PAGE_BYTES))];
-            open.read(offset, stored, 0, stored.length);
-            return soundPartOf(Bytes.of(stored), file, offset);
-        } catch (IOException unreadable) {
-            return pages > 1 ? readSound(disk, file, offset, 1) : Bytes.EMPTY;
+            int length = (int) Math.max(0, Math.min(left, (long) pages * STORED_PAGE_BYTES));
+byte[] stored = buffer.length >= length ? buffer : new byte[length];
+open.read(offset, stored, 0, length);
+return soundPartOf(new Bytes(stored, 0, length), file, offset);
+} catch (IOException unreadable) {
+            return pages > 1 ? readSound(disk, file, offset, 1, buffer) : Bytes.EMPTY;
         }
     }
 
@@ -60,7 +70,7 @@ public final class CheckedPages {
         return content.checksum() ^ name.salt() ^ (int) (offset / STORED_PAGE_BYTES + 1);
     }
 
-    /** Returns a part of the content, or throws {@link DamagedValuesException}. */
+    /** Returns a part of the content, which lasts until the next read, or throws {@link DamagedValuesException}. */
     Bytes read(long at, int length) {
         if (length == 0) {
             return Bytes.EMPTY;
@@ -72,16 +82,18 @@ public final class CheckedPages {
     }
 
     int heldBytes() {
-        return loaded.length();
+        return buffer.length;
     }
 
     private void load(long firstPage, long endPage) {
         long offset = firstPage * STORED_PAGE_BYTES;
-        Bytes stored = readSound(disk, file, offset, (int) (endPage - firstPage));
+        loaded = Bytes.EMPTY;
+Bytes stored = readSound(disk, file, offset, (int) Math.max(LEAST_PAGES_A_LOAD, endPage - firstPage), buffer);
         if (offset + stored.length() < Math.min(file.bytes(), endPage * STORED_PAGE_BYTES)) {
             throw new DamagedValuesException(file, offset + stored.length());
         }
-        int length = 0;
+        buffer = stored.array();
+int length = 0;
         for (int from = 0; from < stored.length(); from += STORED_PAGE_BYTES) {
             int content = Math.min(STORED_PAGE_BYTES, stored.length() - from) - Integer.BYTES;
             System.arraycopy(stored.array(), from, stored.array(), length, content);

@@ -1,5 +1,6 @@
 package braid.latest;
 
+import java.util.ArrayList;
 import braid.host.Disk;
 import braid.model.Piece;
 import braid.model.Position;
@@ -20,7 +21,10 @@ public final class SnapshotScan {
     /** Bounds the time of a read that wants few of the rows. */
     private static final int MOST_ROWS_A_READ = 1 << 16;
 
-    /** A read that is not resumed within so many others is taken for abandoned. */
+    /** Up to about this size, a piece is compressed without a buffer of its own. Garbage slows a snapshot, since its pace falls with each pause. */
+private static final int PIECE_BYTES = 112 << 10;
+
+/** A read that is not resumed within so many others is taken for abandoned. */
     private static final int PATIENCE_READS = 64;
 
     /**
@@ -63,9 +67,12 @@ public final class SnapshotScan {
         long point = query.after.stamp();
         long partition = 0;
         long sequence = 0;
-        Piece.Builder piece = new Piece.Builder(maxBytes / 16);
+        List<Piece> pieces = new ArrayList<>();
+int indexBytes = Math.min(maxBytes, PIECE_BYTES) / 12;
+Piece.Builder piece = new Piece.Builder(indexBytes);
+long bytes = 0;
         body.clear();
-        for (int seen = 0; rows.hasRow() && body.size() < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
+        for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
             Rows row = rows.row();
             partition = row.partition;
             sequence = row.sequence;
@@ -74,9 +81,16 @@ public final class SnapshotScan {
                 row.writeKey(body);
                 row.writeSections(body);
                 piece.add(point, partition, sequence, 1, body.size() - start);
+bytes += body.size() - start;
+if (body.size() >= PIECE_BYTES) {
+pieces.add(finish(piece));
+piece = new Piece.Builder(indexBytes);
+}
             }
         }
-        List<Piece> pieces = piecesOf(piece);
+        if (body.size() > 0) {
+pieces.add(finish(piece));
+}
         if (!rows.hasRow()) {
             return new Found(pieces, null);
         }
@@ -85,9 +99,11 @@ public final class SnapshotScan {
         return new Found(pieces, reached);
     }
 
-    private List<Piece> piecesOf(Piece.Builder piece) {
-        return body.size() == 0 ? List.of() : List.of(piece.build(body.view()).compressedForSending());
-    }
+private Piece finish(Piece.Builder piece) {
+Piece finished = piece.build(body.view()).compressedForSending();
+body.clear();
+return finished;
+}
 
     private ResolvedRows resume(Query query) {
         reads++;

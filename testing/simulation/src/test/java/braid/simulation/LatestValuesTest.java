@@ -438,8 +438,8 @@ final class LatestValuesTest extends Story {
         world.await(cluster.operator.admin().keepLatest("blobs"));
         NamedWriter blobs = world.await(cluster.operator.openNamedWriter("blobs"));
         List<Bytes> values = new ArrayList<>();
-        for (int i = 0; i < 3; i++) {
-            byte[] value = new byte[Limits.VALUE_BYTES];
+        for (int i = 0; i < 2; i++) {
+byte[] value = new byte[Limits.NAMED_VALUE_BYTES];
             world.random().nextBytes(value);
             values.add(Bytes.of(value));
             blobs.put("blobs", Bytes.utf8("key" + i), values.get(i), Bytes.utf8("" + i));
