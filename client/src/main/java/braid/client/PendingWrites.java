@@ -8,7 +8,9 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the caller's cache. So the loop, to which they then belong, does nothing for each write but report its outcome.
  */
 final class PendingWrites {
-    /** Stands for the shard of a single write whose table has not been looked up. */
+    /** Stands for the place of a single write whose table has not been looked up. */
     static final int UNPLACED = -1;
 
     private static final int FRAMING_BYTES = 24;
@@ -41,7 +43,10 @@ final class PendingWrites {
 
     final String table;
     final List<Result> results = new ArrayList<>(1);
-    int shard = UNPLACED;
+    /** The shards among which these writes were placed. The writer may have heard of others since. */
+    OpenShards among = OpenShards.NONE;
+
+    int place = UNPLACED;
     /** The shard whose share of the buffer these writes were counted against. */
     int account;
 
@@ -50,6 +55,7 @@ final class PendingWrites {
     /** For each write: its partition's id, then the change. */
     private ByteWriter bytes;
 
+    private int bytesTaken;
     private int weight;
     private long tableSum;
 
@@ -59,34 +65,50 @@ final class PendingWrites {
         results.add(new Result(share));
     }
 
+    /** Makes an empty part of some writes. */
+    private PendingWrites(PendingWrites whole, OpenShards shards, int place) {
+        this.table = whole.table;
+        this.account = whole.account;
+        this.generation = whole.generation;
+        this.among = shards;
+        this.place = place;
+        bytes = new ByteWriter();
+    }
+
     /** Copies a change, or throws if it breaks a limit. {@code found} is the table, if it has been looked up. */
     static PendingWrites of(
             FlushInterval.Share share,
             String table,
             @Nullable Destination found,
+            OpenShards shards,
             Bytes key,
             @Nullable Bytes value,
             List<Header> headers) {
         PendingWrites write = new PendingWrites(share, table, key.length() + (value == null ? 0 : value.length()));
-        write.begin(found, found == null ? 0 : found.table.partitionOf(key));
+        write.begin(found, shards, found == null ? 0 : found.table.partitionOf(key));
         ChangeFormat.write(write.bytes, key, value, headers);
         return write.weighed();
     }
 
-    static PendingWrites of(FlushInterval.Share share, String table, @Nullable Destination found, ChangeFormat change) {
+    static PendingWrites of(
+            FlushInterval.Share share,
+            String table,
+            @Nullable Destination found,
+            OpenShards shards,
+            ChangeFormat change) {
         PendingWrites write = new PendingWrites(share, table, change.encoded().length());
-        write.copy(found, change);
+        write.copy(found, shards, change);
         return write.weighed();
     }
 
     /** Places a write that was made before its table had been looked up. */
-    void placeIn(Destination found) {
+    void placeIn(Destination found, OpenShards shards) {
         ByteReader in = bytes.view().reader();
         long unused = in.readVarint();
         ChangeFormat change = new ChangeFormat();
         change.read(in);
         bytes = new ByteWriter(bytes.size() + FRAMING_BYTES);
-        copy(found, change);
+        copy(found, shards, change);
     }
 
     /** Takes over a later call's write to the same shard, unless all together would not fit the smallest batch. */
@@ -99,6 +121,29 @@ final class PendingWrites {
         weight += later.weight;
         tableSum += later.tableSum;
         return true;
+    }
+
+    /** Returns what takes the place of these writes among other shards. The parts count toward the same flush. */
+    List<PendingWrites> divide(OpenShards shards) {
+        Map<Integer, PendingWrites> byPlace = new TreeMap<>();
+        ByteReader in = bytes.view().reader();
+        ChangeFormat change = new ChangeFormat();
+        for (Result result : results) {
+            int start = in.position();
+            long unused = in.readVarint();
+            change.read(in);
+            Destination destination = Objects.requireNonNull(result.destination);
+            PendingWrites part = byPlace.computeIfAbsent(
+                    shards.placeOf(destination.table, result.partition), at -> new PendingWrites(this, shards, at));
+            part.bytes.writeRaw(in.array(), start, in.position() - start);
+            part.results.add(result);
+            part.tableSum += destination.identity;
+            part.weight += weight / results.size();
+        }
+        List<PendingWrites> parts = List.copyOf(byPlace.values());
+        parts.get(0).weight += weight % results.size();
+        generation().unsettled += parts.size() - 1;
+        return parts;
     }
 
     void enter(FlushInterval present) {
@@ -132,26 +177,37 @@ final class PendingWrites {
         return all.view();
     }
 
+    /** Undoes {@link #takeBytes(List, int)}. */
+    static void returnBytes(List<PendingWrites> batch, Bytes changes) {
+        int at = 0;
+        for (PendingWrites writes : batch) {
+            writes.bytes.writeRaw(changes.slice(at, writes.bytesTaken));
+            at += writes.bytesTaken;
+        }
+    }
+
     int weight() {
         return weight;
     }
 
     private Bytes takeBytes() {
         Bytes taken = bytes.view();
+        bytesTaken = taken.length();
         bytes = new ByteWriter(0);
         return taken;
     }
 
-    private void copy(@Nullable Destination found, ChangeFormat change) {
-        begin(found, found == null ? 0 : found.table.partitionOf(change));
+    private void copy(@Nullable Destination found, OpenShards shards, ChangeFormat change) {
+        begin(found, shards, found == null ? 0 : found.table.partitionOf(change));
         bytes.writeRaw(change.encoded());
     }
 
-    private void begin(@Nullable Destination found, int partition) {
+    private void begin(@Nullable Destination found, OpenShards shards, int partition) {
         results.get(0).partition = partition;
         results.get(0).destination = found;
         tableSum = found == null ? 0 : found.identity;
-        shard = found == null ? UNPLACED : found.table.shardOf(partition);
+        among = shards;
+        place = found == null ? UNPLACED : shards.placeOf(found.table, partition);
         bytes.writeVarint(found == null ? 0 : PartitionIds.of(found.table.id(), partition));
     }
 

@@ -6,17 +6,22 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
+import braid.model.ShardRange;
 import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +41,7 @@ final class ProducerSession {
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
-    /** After so long a silence a session first asks whether the shard may have forgotten it. */
+    /** After so long a silence a session first asks whether the shard may have forgotten it, or been retired. */
     private static final long IDLE_MICROS = 300_000_000;
     /** The shard keeps the outcome of every batch in flight. */
     private static final int MAX_BATCHES = 16;
@@ -46,6 +51,7 @@ final class ProducerSession {
         final Bytes changes;
         final List<PendingWrites> writes;
         boolean sent;
+        int copies;
         long sentAt;
 
         @Nullable
@@ -66,10 +72,18 @@ final class ProducerSession {
         }
     }
 
+    final ShardRange range;
     final Route route;
 
     /** Whether {@link ProducerSessions} has it among those with work. */
     boolean listed;
+
+    /** This writer's losses in shards that had some of these slots before. The next writes fail with one of them. */
+    final Map<ShardRange, BraidException> inheritedLosses = new LinkedHashMap<>();
+
+    /** What its batches say of the writes in earlier shards, or null while it must wait for {@link EarlierWrites}. */
+    @Nullable
+    Integer ancestry;
 
     private final int shard;
     private final Loop loop;
@@ -78,11 +92,15 @@ final class ProducerSession {
     private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
     private final Runnable wantsToSend;
+    private final IntConsumer doubtsShards;
     private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private final SendWindow window = new SendWindow();
     private long bytesWaiting;
     private @Nullable SessionOpened opened;
+    private int lastRecovery;
+    private long began;
+    private boolean hasBegunAnew;
     private long id;
     private long lastNumber;
 
@@ -99,6 +117,12 @@ final class ProducerSession {
     /** Whether the shard may have forgotten the session, which must ask before it sends. */
     private boolean stale;
 
+    /** Whether the shard's last word was {@code MOVED}, and nothing has been sent since. */
+    private boolean moved;
+
+    /** When the last copy of an abandoned batch lapses. */
+    private long abandonedUntil = Long.MIN_VALUE;
+
     private boolean paused;
     private long savedAt;
     private long waitingSince;
@@ -106,16 +130,21 @@ final class ProducerSession {
     /** How many proxies have been left since the last progress. */
     private int stalls;
 
+    /** {@code doubtsShards} hears that the writer's shards may be out of date, with the one that has ended if any. */
     ProducerSession(
-            int shard,
+            ShardRange range,
             Loop loop,
             Route route,
             Outcomes outcomes,
             WriteProgress progress,
             OversizeQueue overdrafts,
-            Runnable wantsToSend) {
+            Runnable wantsToSend,
+            IntConsumer doubtsShards) {
+        this.doubtsShards = doubtsShards;
         this.overdrafts = overdrafts;
-        this.shard = shard;
+        this.range = range;
+        this.shard = range.shard();
+        this.began = range.since();
         this.loop = loop;
         this.deadlines = new Deadlines(loop);
         this.route = route;
@@ -129,12 +158,90 @@ final class ProducerSession {
             route.tryReturn();
             route.avoidLostNode();
             waitingSince = loop.nowMicros();
-            if (waitingSince - savedAt > IDLE_MICROS) {
+            if (waitingSince - savedAt > idleMicros()) {
                 stale = true;
             }
         }
         waiting.add(write);
         bytesWaiting += write.batchBytes();
+    }
+
+    private long idleMicros() {
+ return opened == null || opened.stayMicros() == 0 ? IDLE_MICROS : Math.min(IDLE_MICROS, opened.stayMicros() / 2);
+}
+
+/** Puts writes ahead of those that wait. Nothing has been sent yet. */
+    void addFirst(PendingWrites write) {
+        add(write);
+        waiting.addFirst(waiting.removeLast());
+    }
+
+    /** Gives up the writes that are in no batch yet. */
+    List<PendingWrites> takeWaiting() {
+        List<PendingWrites> unsent = List.copyOf(waiting);
+        waiting.clear();
+        bytesWaiting = 0;
+        return unsent;
+    }
+
+    /** Gives up the writes in flight, once the shard {@link #hasMoved}. None can be saved, since the oldest is not. */
+    List<PendingWrites> takeUnsaved() {
+        List<PendingWrites> unsaved = new ArrayList<>();
+        for (InFlight each : inFlight) {
+            PendingWrites.returnBytes(each.writes, each.changes);
+            unsaved.addAll(each.writes);
+        }
+        inFlight.clear();
+        moved = false;
+        return unsaved;
+    }
+
+    boolean hasMoved() {
+        return moved;
+    }
+
+    /** Returns whether every write has its outcome, and no copy of one can still be saved. */
+    boolean isSettled() {
+        return isIdle() && loop.nowMicros() >= abandonedUntil;
+    }
+
+    /** Takes over what an earlier session to the same shard had saved. */
+    void goOnFrom(LogPoint earlier) {
+        reached = earlier.stamp() > reached.stamp() ? earlier : reached;
+    }
+
+    LogPoint reached() {
+        return reached;
+    }
+
+    /** Returns the checksum of the last recovery that the shard knew of when it was last asked. */
+    int lastRecovery() {
+        return lastRecovery;
+    }
+
+    long began() {
+        return began;
+    }
+
+    /** Returns, once, whether the shard has turned out to begin at another stamp. Its move was then made again. */
+    boolean takeNewBeginning() {
+        boolean found = hasBegunAnew;
+        hasBegunAnew = false;
+        return found;
+    }
+
+    boolean isOpened() {
+        return opened != null && !stale;
+    }
+
+    /** Waiting for an earlier session is no sign of a bad proxy. The time serves to open this one. */
+    void waitForEarlier() {
+        if (isOpened()) {
+            waitingSince = loop.nowMicros();
+        } else if (!paused && !opening) {
+            link = route.link();
+            open(link);
+        }
     }
 
     /**
@@ -167,6 +274,13 @@ final class ProducerSession {
         if (isIdle() || paused || opening) {
             return;
         }
+        if (!inheritedLosses.isEmpty()) {
+            BraidException loss = inheritedLosses.values().iterator().next();
+            inheritedLosses.clear();
+            fail(loss);
+            return;
+        }
+        moved = false;
         Link through = route.link();
         link = through;
         if (opened == null || stale) {
@@ -297,9 +411,7 @@ final class ProducerSession {
 
     /** Fails every write, sent or not. */
     void fail(BraidException why) {
-        List<PendingWrites> unsent = List.copyOf(waiting);
-        waiting.clear();
-        bytesWaiting = 0;
+        List<PendingWrites> unsent = takeWaiting();
         abandon(why);
         outcomes.fail(unsent, why);
     }
@@ -321,13 +433,24 @@ final class ProducerSession {
                     if (asked == attempt && refusal.isRetryable()) {
                         onRefused(refusal, reached);
                     } else if (asked == attempt) {
-                        fail(refusal);
+                        doubtsShards.accept(GetRoutes.NO_SHARD);
+                        if (refusal.code() == ErrorCode.WRITER_FORGOTTEN && inFlight.isEmpty()) {
+                            startOver(STALL_MICROS); // The shard is gone, and has had none of these writes.
+                        } else {
+                            fail(refusal);
+                        }
                     }
                 });
     }
 
     private void onOpened(SessionOpened answer) {
         stale = false;
+        if (answer.began() != 0 && answer.began() != began) {
+            began = answer.began();
+            hasBegunAnew = true;
+        }
+        ancestry = answer.lastRecovery() == lastRecovery && !hasBegunAnew ? ancestry : null;
+        lastRecovery = answer.lastRecovery();
         deadlines.onInTime(answer.time(), loop.nowMicros());
         // Each new session makes the shard forget another's sooner, so this one lasts while the shard remembers it.
         boolean isRemembered = lastNumber > 0 && answer.forgottenThrough() < reached.stamp();
@@ -364,6 +487,7 @@ final class ProducerSession {
     /** Says anew each time what has been acknowledged, by which a shard that has lost some of that can tell. */
     private Batch sending(InFlight batch, SessionOpened session, long now) {
         batch.sent = true;
+        batch.copies++;
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
@@ -378,7 +502,7 @@ final class ProducerSession {
                 "",
                 deadlines.next(),
                 batch.tableSum(),
-                reached);
+reached, Objects.requireNonNullElse(ancestry, Batch.ANY_ANCESTRY));
     }
 
     private InFlight nextBatch() {
@@ -421,6 +545,14 @@ final class ProducerSession {
             startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
             return;
         }
+        if (why.code() == ErrorCode.MOVED
+                || (why.code() == ErrorCode.WRITER_FORGOTTEN && began != 0 && hasSavedNothing())) {
+            startOver(STALL_MICROS); // A forced recovery may undo the shard's end, and then no others come.
+            moved = true;
+            doubtsShards.accept(shard);
+            return;
+        }
+        doubtsShards.accept(GetRoutes.NO_SHARD);
         List<PendingWrites> refused = inFlight.isEmpty() ? List.of() : inFlight.element().writes;
         refused.stream().flatMap(PendingWrites::destinations).forEach(Destination::check);
         BraidException loss = lossOf(refused);
@@ -431,10 +563,17 @@ final class ProducerSession {
             abandon(loss);
             failWritesToLostTables(loss);
         } else if (why.code() == ErrorCode.FENCED) {
-            startOver(MIN_PAUSE_MICROS); // The leader knows other tables, and the destinations are being checked.
+            // The leader knows of another recovery, or other tables. The destinations are being checked.
+            stale = true;
+            startOver(MIN_PAUSE_MICROS);
         } else {
             abandon(why);
         }
+    }
+
+    /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. */
+    private boolean hasSavedNothing() {
+        return reached.equals(LogPoint.START) && inFlight.stream().allMatch(each -> each.copies == 1);
     }
 
     private static @Nullable BraidException lossOf(List<PendingWrites> writes) {
@@ -459,6 +598,7 @@ final class ProducerSession {
         List<InFlight> abandoned = List.copyOf(inFlight);
         inFlight.clear();
         opened = null;
+        abandonedUntil = abandoned.isEmpty() ? abandonedUntil : deadlines.lapseAt();
         startOver(abandoned.isEmpty() ? 0 : Math.max(loop.nowMicros(), deadlines.lapseAt()) - loop.nowMicros());
         BraidException doubt = new BraidException(
                 why.code(), why.getMessage() + " The write was under way, and may or may not have been saved.");

@@ -1,8 +1,12 @@
 package braid.client;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Limits;
+import braid.model.LogPoint;
+import braid.model.ShardRange;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -14,12 +18,15 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /** A writer's producer sessions, whose batches travel together: one message to each proxy a tick. Owned by the loop. */
-final class ProducerSessions {
+final class ProducerSessions implements EndedSessions.Successors {
     private static final long WATCH_MICROS = 100_000;
     private static final long OPEN_AHEAD_AFTER_MICROS = 100_000;
     private static final int MOST_OPENED_AHEAD = 128;
@@ -31,19 +38,28 @@ final class ProducerSessions {
     private final OversizeQueue overdrafts;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
-    private final List<@Nullable ProducerSession> byShard = new ArrayList<>();
-    private final List<ProducerSession> all = new ArrayList<>();
+    private final IntConsumer doubtsShards;
+    private final EndedSessions ended;
+    private final EarlierWrites earlier;
+
+    /** The sessions to shards that take changes. */
+    private final Map<Integer, ProducerSession> byShard = new LinkedHashMap<>();
 
     /** Every session that is not idle, and those that have become so since the last tick. */
     private final List<ProducerSession> busy = new ArrayList<>();
 
+    private volatile OpenShards shards = OpenShards.NONE;
     private boolean watching;
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
     private long bytesSent;
+    
 
-    ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
+    ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend, IntConsumer doubtsShards) {
         this.nodes = nodes;
+        this.doubtsShards = doubtsShards;
+        this.ended = new EndedSessions(this, wantsToSend);
+        this.earlier = new EarlierWrites(nodes, this::reportLoss, wantsToSend);
         this.outcomes = outcomes;
         this.overdrafts = new OversizeQueue(nodes.loop);
         this.progress = new WriteProgress(nodes.loop);
@@ -52,7 +68,7 @@ final class ProducerSessions {
         nodes.dispatcher.on(Resend.class, this::onResend);
         nodes.onWritable(wantsToSend);
         nodes.onLost((link, why) -> progress.onLost(link));
-        nodes.onLost((link, why) -> all.forEach(session -> session.onLost(link, why)));
+        nodes.onLost((link, why) -> all().forEach(session -> session.onLost(link, why)));
     }
 
     void follow(List<WriteProtocol.Route> named) {
@@ -65,32 +81,106 @@ final class ProducerSessions {
             nodes.learn(route.addresses());
             proxiesFromShard.put(route.firstShard(), route.addresses().isEmpty() ? nodes.known() : route.addresses());
         }
-        for (int shard = 0; shard < byShard.size(); shard++) {
-            ProducerSession session = byShard.get(shard);
-            if (session != null) {
-                session.route.prefer(proxiesOf(shard));
-            }
+        byShard.forEach((shard, session) -> session.route.prefer(proxiesOf(shard)));
+    }
+
+    /** Returns the shards among which to place writes. Any thread may call. */
+    OpenShards shards() {
+        return shards;
+    }
+
+    boolean isOpen(int shard) {
+        return byShard.containsKey(shard);
+    }
+
+    /** Returns a shard that has said {@code MOVED}, and whose successors are not known. */
+    Optional<Integer> firstMoved() {
+        return byShard.values().stream()
+                .filter(ProducerSession::hasMoved)
+                .map(session -> session.range.shard())
+                .findFirst();
+    }
+
+    /** Goes on with other shards. Even an older list only costs time, since no slot ever has two sessions with batches in flight. */
+    void moveTo(OpenShards next) {
+        if (next.ranges.equals(shards.ranges)) {
+            return;
+        }
+        Set<ShardRange> open = Set.copyOf(next.ranges);
+        shards.ranges.stream().filter(old -> !open.contains(old)).forEach(old -> lookForRollback(old, next));
+        shards = next;
+        List<ProducerSession> ending = byShard.values().stream()
+                .filter(session -> !open.contains(session.range))
+                .toList();
+        ending.forEach(session -> ended.add(requireNonNull(byShard.remove(session.range.shard()))));
+        ending.forEach(session -> session.takeWaiting().forEach(this::add));
+        ended.advance();
+    }
+
+    /** A point in the shard that is left shows a rollback too, if the writer has one. */
+    private void lookForRollback(ShardRange left, OpenShards next) {
+        ProducerSession session = byShard.get(left.shard());
+        if (next.ranges.stream()
+                .anyMatch(range -> range.shard() <= left.shard() && range.overlaps(left.from(), left.to()))) {
+            earlier.doubt(left);
+        } else if (session == null || session.reached().equals(LogPoint.START)) {
+            earlier.doubtLast(left);
         }
     }
 
     void add(PendingWrites write) {
-        ProducerSession session = sessionTo(write.shard);
-        if (!session.listed) {
-            session.listed = true;
-            busy.add(session);
+        if (write.among == shards) {
+            busySessionAt(write.place).add(write);
+        } else {
+            write.divide(shards).forEach(this::add);
         }
-        session.add(write);
+    }
+
+    @Override
+    public void putFirst(List<PendingWrites> unsaved) {
+        for (int i = unsaved.size() - 1; i >= 0; i--) {
+            unsaved.get(i)
+                    .divide(shards)
+                    .forEach(part -> busySessionAt(part.place).addFirst(part));
+        }
+    }
+
+    @Override
+    public void goOnFrom(ProducerSession left, boolean isConfirmed) {
+        if (shards.ranges.contains(left.range)) {
+            sessionTo(left.range).goOnFrom(left.reached());
+        } else if (!left.reached().equals(LogPoint.START)) {
+            earlier.add(left, isConfirmed);
+            byShard.values().stream()
+                    .filter(session -> session.range.overlaps(left.range.from(), left.range.to()))
+                    .forEach(session -> session.ancestry = null);
+        }
+    }
+
+    @Override
+    public void reportLoss(ShardRange slots, BraidException why) {
+        shards.ranges.stream()
+                .filter(range -> range.overlaps(slots.from(), slots.to()))
+                .forEach(range -> nextToWriteTo(range).inheritedLosses.put(slots, why));
+    }
+
+    /** If a shard's move was made again, the session to its first form can still save writes in it. */
+    private ProducerSession nextToWriteTo(ShardRange range) {
+        return ended.all().stream()
+                .filter(session -> session.range.shard() == range.shard() && !session.isIdle())
+                .findFirst()
+                .orElseGet(() -> sessionTo(range));
     }
 
     /**
      * Opens a session to each shard, a little later. A writer with few writes would otherwise spend a round trip on
      * nearly every one. One that ends after its first write never gets this far.
      */
-    void openAhead(int shards) {
-        if (shards <= MOST_OPENED_AHEAD) {
+    void openAhead() {
+        if (shards.ranges.size() <= MOST_OPENED_AHEAD) {
             nodes.loop.schedule(OPEN_AHEAD_AFTER_MICROS, () -> {
-                for (int shard = 0; shard < shards && !closed; shard++) {
-                    sessionTo(shard).openAhead();
+                if (!closed) {
+                    shards.ranges.forEach(range -> sessionTo(range).openAhead());
                 }
             });
         }
@@ -103,13 +193,34 @@ final class ProducerSessions {
             bytesSent += batch.changes().length();
         };
         forgetIdle();
-        busy.forEach(session -> session.send(out));
+        for (int i = 0; i < busy.size(); i++) {
+            ProducerSession session = busy.get(i);
+            if (isHeldUp(session)) {
+                session.waitForEarlier();
+            } else {
+                session.send(out);
+            }
+        }
         byProxy.forEach(ProducerSessions::send);
         if (overdrafts.takeRefused()) {
             Collections.rotate(busy, 1); // So that the next turn is another's.
             wantsToSend.run();
         }
         keepWatching();
+    }
+
+    private boolean isHeldUp(ProducerSession session) {
+        if (ended.holdUp(session.range) && byShard.get(session.range.shard()) == session) {
+            return true;
+        }
+        if (session.ancestry != null || !session.inheritedLosses.isEmpty() || !session.isOpened()) {
+            return false;
+        }
+        if (session.takeNewBeginning()) {
+            earlier.doubt(session.range);
+        }
+        session.ancestry = earlier.vouchFor(session);
+        return session.ancestry == null;
     }
 
     /** Returns how many bytes of changes were sent since the last call. */
@@ -121,7 +232,7 @@ final class ProducerSessions {
 
     void close(BraidException why) {
         closed = true;
-        all.forEach(session -> session.fail(why));
+        all().forEach(session -> session.fail(why));
     }
 
     private static void send(Link proxy, List<Batch> batches) {
@@ -133,20 +244,22 @@ final class ProducerSessions {
             progress.onSaved(from);
         }
         for (Ack ack : written.acks()) {
-            ProducerSession session = find(ack.shard());
+            ProducerSession session = byShard.get(ack.shard());
             if (session != null) {
                 session.onAck(from, ack);
             }
         }
+        for (ProducerSession session : ended.all()) {
+            written.acks().forEach(ack -> session.onAck(from, ack));
+        }
+        ended.advance();
     }
 
     private void onResend(Link from, Resend resend) {
-        for (int shard : resend.shards()) {
-            ProducerSession session = find(shard);
-            if (session != null) {
-                session.onResend(from);
-            }
-        }
+        Set<Integer> affected = Set.copyOf(resend.shards());
+        all().stream()
+                .filter(session -> affected.contains(session.range.shard()))
+                .forEach(session -> session.onResend(from));
     }
 
     private void keepWatching() {
@@ -158,6 +271,10 @@ final class ProducerSessions {
 
     private void watch() {
         watching = false;
+        ended.advance();
+        if (!ended.all().isEmpty()) {
+            wantsToSend.run();
+        }
         forgetIdle();
         for (ProducerSession session : busy) {
             session.watch();
@@ -171,20 +288,28 @@ final class ProducerSessions {
         busy.removeIf(session -> !session.listed);
     }
 
-    private ProducerSession sessionTo(int shard) {
-        ProducerSession session = find(shard);
+    private ProducerSession busySessionAt(int place) {
+        ProducerSession session = sessionTo(shards.ranges.get(place));
+        if (!session.listed) {
+            session.listed = true;
+            busy.add(session);
+        }
+        return session;
+    }
+
+    private ProducerSession sessionTo(ShardRange range) {
+        ProducerSession session = byShard.get(range.shard());
         if (session == null) {
             session = new ProducerSession(
-                    shard,
+                    range,
                     nodes.loop,
-                    Route.preferring(nodes, proxiesOf(shard)),
+                    Route.preferring(nodes, proxiesOf(range.shard())),
                     outcomes,
                     progress,
                     overdrafts,
-                    wantsToSend);
-            byShard.addAll(Collections.nCopies(Math.max(0, shard + 1 - byShard.size()), null));
-            byShard.set(shard, session);
-            all.add(session);
+                    wantsToSend,
+                    doubtsShards);
+            byShard.put(range.shard(), session);
         }
         return session;
     }
@@ -193,7 +318,7 @@ final class ProducerSessions {
         return proxiesFromShard.floorEntry(shard).getValue();
     }
 
-    private @Nullable ProducerSession find(int shard) {
-        return shard >= 0 && shard < byShard.size() ? byShard.get(shard) : null;
+    private List<ProducerSession> all() {
+        return Stream.concat(byShard.values().stream(), ended.all().stream()).toList();
     }
 }

@@ -21,6 +21,7 @@ final class WriteBuffer {
     private @Nullable PendingWrites[] open = new PendingWrites[0];
 
     private FlushInterval generation = new FlushInterval();
+    private OpenShards among = OpenShards.NONE;
     private long held;
     private boolean drainIsDue;
     private @Nullable BraidException closed;
@@ -31,7 +32,7 @@ final class WriteBuffer {
 
     /** Takes a write, and returns whether the caller must wake the loop. */
     synchronized boolean add(PendingWrites write, boolean mayBlock) {
-        int account = write.shard - PendingWrites.UNPLACED;
+        int account = write.place - PendingWrites.UNPLACED;
         if (account >= heldByAccount.length) {
             heldByAccount = Arrays.copyOf(heldByAccount, 2 * account + 1);
             open = Arrays.copyOf(open, heldByAccount.length);
@@ -97,8 +98,12 @@ final class WriteBuffer {
     }
 
     private void enqueue(PendingWrites write) {
+        if (write.among != among) { // The same key may now have another place.
+            among = write.among;
+            Arrays.fill(open, null);
+        }
         PendingWrites last = open[write.account];
-        if (write.shard == PendingWrites.UNPLACED) {
+        if (write.place == PendingWrites.UNPLACED) {
             Arrays.fill(open, null); // It may turn out to be any shard's, and no later write may pass it.
             queue.add(write);
         } else if (last == null || !last.tryJoin(write)) {

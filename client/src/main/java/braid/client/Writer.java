@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.ShardMap;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.Routes;
@@ -55,7 +56,8 @@ public final class Writer {
     private final Pacer pacer;
     private final ProducerSessions sessions;
     private final Map<String, List<PendingWrites>> awaitingTable = new LinkedHashMap<>();
-    private int shards;
+    private long shardsVersion;
+    private boolean findingShards;
     private long dice;
     private long askedAt;
     private int sendsSinceAsked;
@@ -70,10 +72,11 @@ public final class Writer {
         this.waitsWhenFull = waitsWhenFull;
         this.buffer = new WriteBuffer(bufferBytes);
         this.outcomes = new Outcomes(buffer, waitsForDiskSpace);
-        this.beat =
-                new TickClock(nodes.loop, () -> nodes.callOnce(askForRoutes()).thenApply(this::follow));
+        this.beat = new TickClock(
+                nodes.loop,
+                () -> nodes.callOnce(askForRoutes(GetRoutes.NO_SHARD)).thenApply(this::follow));
         this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
-        this.sessions = new ProducerSessions(nodes, outcomes, pacer::request);
+        this.sessions = new ProducerSessions(nodes, outcomes, pacer::request, this::findShards);
     }
 
     public CompletableFuture<Saved> put(String table, String key, String value) {
@@ -98,13 +101,13 @@ public final class Writer {
 
     /** Saves a put, or with a null value a delete. */
     public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        return add(PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers));
+        return add(PendingWrites.of(shares.get(), table, tables.get(table), sessions.shards(), key, value, headers));
     }
 
     /** Saves a change exactly as it was read, with all that a Kafka producer gave it. See {@link Scan#bytes()}. */
     public CompletableFuture<Saved> write(String table, ChangeFormat change) {
         change.validate();
-        return add(PendingWrites.of(shares.get(), table, tables.get(table), change));
+        return add(PendingWrites.of(shares.get(), table, tables.get(table), sessions.shards(), change));
     }
 
     private CompletableFuture<Saved> add(PendingWrites write) {
@@ -172,7 +175,7 @@ public final class Writer {
         Futures.whenDone(
                 nodes.loop,
                 fetchRoutes(),
-                done -> sessions.openAhead(shards),
+                done -> sessions.openAhead(),
                 refusal -> routesDue = nodes.loop.nowMicros() + ROUTES_MICROS);
     }
 
@@ -186,14 +189,14 @@ public final class Writer {
     }
 
     private void route(PendingWrites write) {
-        if (write.shard == PendingWrites.UNPLACED) {
+        if (write.place == PendingWrites.UNPLACED) {
             Destination table = tables.get(write.table);
             if (table == null) {
                 awaitTable(write);
                 return;
             }
             try {
-                write.placeIn(table);
+                write.placeIn(table, sessions.shards());
             } catch (BraidException refusal) {
                 outcomes.fail(List.of(write), refusal);
                 return;
@@ -217,9 +220,9 @@ public final class Writer {
                                 (feed, routed) ->
                                         new Destination(feed, () -> lookUp(name), lost -> tables.remove(name, lost))),
                 table -> {
-                    tables.put(name, table);
-                    shards = table.table.shards();
-                    sessions.openAhead(shards);
+                    if (sessions.shards() == OpenShards.NONE) { // A node of an earlier release names none.
+ sessions.moveTo(new OpenShards(ShardMap.founding(table.table.shards()).ranges())); }
+ tables.put(name, table); sessions.openAhead();
                     takeBacklog(name).forEach(this::route);
                     pacer.request();
                 },
@@ -235,22 +238,47 @@ public final class Writer {
     }
 
     private CompletableFuture<Void> fetchRoutes() {
-        return nodes.call(askForRoutes()).thenApply(this::follow).thenRun(() -> {
-            routesDue = nodes.loop.nowMicros() + ROUTES_MICROS;
-        });
+        return nodes.call(askForRoutes(GetRoutes.NO_SHARD))
+                .thenApply(this::follow)
+                .thenRun(() -> {
+                    routesDue = nodes.loop.nowMicros() + ROUTES_MICROS;
+                });
     }
 
-    private GetRoutes askForRoutes() {
+    /** Takes whichever shards a node names next, since a restore or a recovery may have brought back older ones. */
+    private void findShards(int ended) {
+        if (!findingShards && (ended == GetRoutes.NO_SHARD || sessions.isOpen(ended))) {
+            findingShards = true;
+            shardsVersion = 0;
+            Futures.whenDone(
+                    nodes.loop,
+                    nodes.call(askForRoutes(ended)),
+                    routes -> {
+                        findingShards = false;
+                        follow(routes);
+                        sessions.firstMoved().ifPresent(this::findShards);
+                    },
+                    refusal -> findingShards = false);
+        }
+    }
+
+    private GetRoutes askForRoutes(int ended) {
         dice = dice != 0 ? dice : nodes.loop.random().nextLong();
         long now = nodes.loop.nowMicros();
         long bytesInATick = sessions.takeBytesSent() * tickMicros / Math.max(RATE_MICROS, now - askedAt);
         askedAt = now;
         sendsSinceAsked = 0;
-        return new GetRoutes(nodes.zone, dice, (int) Math.min(Integer.MAX_VALUE, bytesInATick), direct);
+        return new GetRoutes(
+                nodes.zone, dice, (int) Math.min(Integer.MAX_VALUE, bytesInATick), direct, shardsVersion, ended);
     }
 
     private Time follow(Routes routes) {
         sessions.follow(routes.routes());
+        long version = routes.shards().isEmpty() ? 0 : new ShardMap(routes.shards()).version();
+        if (version > shardsVersion) {
+            shardsVersion = version;
+            sessions.moveTo(new OpenShards(routes.shards()));
+        }
         direct = routes.direct();
         tickMicros = routes.time().tickMicros();
         return routes.time();

@@ -3,6 +3,8 @@ package braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.List;
@@ -17,6 +19,7 @@ class WriteBufferTest {
             lost -> {});
 
     private final WriteBuffer buffer = new WriteBuffer(1 << 20);
+    private OpenShards shards = new OpenShards(ShardMap.founding(1).ranges());
 
     @Test
     void writesToOneShardAreJoinedWhileTheyFitTheSmallestBatch() {
@@ -46,9 +49,23 @@ class WriteBufferTest {
         assertThat(drainCounts()).containsExactly(1, 1, 2);
     }
 
+    @Test
+    void noWritePassesOneThatWasPlacedAmongOtherShards() {
+        OpenShards first = shards;
+        add(TABLE, 10);
+        shards = new OpenShards(List.of(new ShardRange(2, 0, Table.SLOTS_PER_SHARD, 5, ShardRange.OPEN)));
+        add(TABLE, 10);
+        shards = first;
+        add(TABLE, 10);
+
+        assertThat(drainCounts()).containsExactly(1, 1, 1);
+    }
+
     private void add(@Nullable Destination found, int valueBytes) {
         Bytes value = Bytes.of(new byte[valueBytes]);
-        buffer.add(PendingWrites.of(new FlushInterval.Share(), "t", found, Bytes.utf8("key"), value, List.of()), false);
+        buffer.add(
+                PendingWrites.of(new FlushInterval.Share(), "t", found, shards, Bytes.utf8("key"), value, List.of()),
+                false);
     }
 
     private List<Integer> drainCounts() {
