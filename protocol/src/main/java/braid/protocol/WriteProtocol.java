@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.model.ShardRange;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Time;
 import braid.link.Request;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writing. Tags 10 to 29.
+ * Writing. Tags 10 to 29, and 1440 to 1442.
  *
  * <p>A writer keeps a <em>session</em> to each shard: a random id and densely numbered batches. It sends the batches of
  * many sessions to one <em>proxy</em>, a node that passes them on to the shards' leaders along with those of other
@@ -45,9 +46,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param dice a random number that the writer keeps, by which writers are spread over proxies
      * @param bytesInATick how much it has lately sent
      * @param direct what the last answer said
+     * @param shardsVersion that of the {@link braid.model.ShardMap} which the writer has, or 0
+     * @param ended a shard that has said {@code MOVED}, or {@link #NO_SHARD}. The answer waits a while for its successors.
      */
     @Tag(10)
-    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct) implements Request<Routes> {}
+    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct, long shardsVersion, int ended)
+            implements Request<Routes> {
+        public static final int NO_SHARD = -1;
+
+        public GetRoutes(String zone, long dice, int bytesInATick, boolean direct) {
+            this(zone, dice, bytesInATick, direct, 0, NO_SHARD);
+        }
+    }
 
     /**
      * Where and when to send.
@@ -55,9 +65,11 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param routes rising by first shard, from 0
      * @param direct whether they lead straight to the leaders
      * @param time has the tick for a writer's {@link braid.link.Pacer}, at phase 0
+     * @param shards those that take changes, or none if the writer's version is no older
      */
     @Tag(11)
-    public record Routes(List<Route> routes, boolean direct, Time time) implements Message {}
+    public record Routes(List<Route> routes, boolean direct, Time time, List<ShardRange> shards) implements Message {
+    public Routes(List<Route> routes, boolean direct, Time time) { this(routes, direct, time, List.of()); } }
 
     /** The addresses to try, in order, for the shards from {@code firstShard} up to the next route's. */
     public record Route(int firstShard, List<String> addresses) {}
@@ -77,11 +89,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * A stamp that the shard has closed, and its leader's time.
      *
      * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
-     * @param lastRecovery for other nodes, the checksum of the last restore or forced recovery that the leader knows of, or 0
+     * @param lastRecovery the checksum of the last restore or forced recovery that the leader knows of, or 0
+     * @param began the shard's {@link ShardRange#since} in the leader's map, or 0
+     * @param stayMicros for how long after its end the shard still answers, or 0 from an earlier release
      */
     @Tag(13)
-    public record SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery)
-            implements Message {}
+    public record SessionOpened(
+            long since, LeaderTime time, long forgottenThrough, int lastRecovery, long began, long stayMicros)
+            implements Message {
+        public SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery) {
+            this(since, time, forgottenThrough, lastRecovery, 0, 0);
+        }
+    }
 
     /** Asks whether a shard would refuse a batch of a sparse session for good, by its number. The checksum stands for its changes. */
     @Tag(678)
@@ -111,6 +130,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
      * @param follows a point that the shard's log must have. A count of batches would not do, since a recovery can keep
      *     another copy of a batch than the one that was acknowledged.
+     * @param ancestry the {@link #ancestryOf} under which the writer has made sure of its writes in the shards before this one, or
+     *     {@link #ANY_ANCESTRY}. {@code FENCED} if the leader knows another.
      */
     public record Batch(
             int shard,
@@ -124,7 +145,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             String token,
             @Nullable LeaderTime deadline,
             long tableSum,
-            @Nullable LogPoint follows) {
+            @Nullable LogPoint follows, int ancestry) {
+        /** That of a sender without writes in earlier shards, or that learns of losses by other means. */
+        public static final int ANY_ANCESTRY = 0;
+
+        /** A numbered HTTP request has so many consecutive numbers for its batches, from a multiple of this. */
+        public static final int NUMBERS_OF_A_REQUEST = 64;
+
         /** The sum of a sender that knows its tables by other means. */
         public static final long ANY_TABLES = 0;
 
@@ -148,7 +175,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSized(Bytes.utf8(batch.token));
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
-                Records.writeNullable(out, LogPoint.class, batch.follows);
+                Records.writeNullable(out, LogPoint.class, batch.follows); out.writeSigned(batch.ancestry);
             }
 
             @Override
@@ -165,7 +192,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
-                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null, in.hasRemaining() ? in.readInt() : ANY_ANCESTRY);
             }
         };
 
@@ -184,7 +211,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Bytes changes,
                 boolean sparse,
                 int recoveries) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null);
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null, ANY_ANCESTRY);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
@@ -193,7 +220,12 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             this(shard, session, since, number, acknowledged, changes, sparse, ANY_RECOVERIES);
         }
 
-        public Batch ofToken(String name) {
+        /** Returns a number that changes whenever the shards before one may have lost changes. */
+        public static int ancestryOf(long began, int lastRecovery) {
+            return 2 * (Long.hashCode(began) + lastRecovery) + 1;
+        }
+
+public Batch ofToken(String name) {
             return new Batch(
                     shard,
                     session,
@@ -205,8 +237,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     recoveries,
                     name,
                     deadline,
-                    tableSum,
-                    follows);
+                    tableSum, follows, ancestry);
         }
 
         public Batch until(LeaderTime last) {
@@ -221,8 +252,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     recoveries,
                     token,
                     last,
-                    tableSum,
-                    follows);
+                    tableSum, follows, ancestry);
         }
 
         public Batch forTables(long sum) {
@@ -237,8 +267,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     recoveries,
                     token,
                     deadline,
-                    sum,
-                    follows);
+                    sum, follows, ancestry);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */
@@ -285,6 +314,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param leadMillis by how much the stamp is ahead of its time; see {@link braid.model.Dates}
      * @param epoch of the stamp; see {@link LogPoint}
      * @param offsetBase for a frontend's batch of a pinned table, what is added to a position to give a Kafka offset
+     * @param offsetBases the same for each change, if they differ. Partitions that came from different shards can be in different eras.
      */
     public record Ack(
             int shard,
@@ -296,7 +326,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Nullable LeaderTime time,
             long leadMillis,
             int epoch,
-            long offsetBase) {
+            long offsetBase, long[] offsetBases) { private static final long[] NO_BASES = {};
+
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -309,7 +340,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Records.writeNullable(out, LeaderTime.class, ack.time);
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
-                out.writeSigned(ack.offsetBase);
+                out.writeSigned(ack.offsetBase); if (ack.offsetBases.length > 0) { out.writeLongs(ack.offsetBases); }
             }
 
             @Override
@@ -323,17 +354,16 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         Records.readNullable(in, Failure.class),
                         Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
-                        in.readInt(),
-                        in.readSigned());
+                        in.readInt(), in.readSigned(), in.hasRemaining() ? in.readLongs() : NO_BASES);
             }
         };
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
-            this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0);
+            this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0, NO_BASES);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase);
+            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase, offsetBases);
         }
 
         /** Adds the leader's time, and the point in its log that the writer is to keep. */
@@ -347,8 +377,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     failure,
                     now,
                     leadMillis,
-                    point.epoch(),
-                    offsetBase);
+                    point.epoch(), offsetBase, offsetBases);
         }
 
         public LogPoint point() {
@@ -358,16 +387,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         public Ack leading(long millis) {
             return millis == leadMillis
                     ? this
-                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBase);
+                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBase, offsetBases);
         }
 
         public Ack withOffsetBase(long base) {
-            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base);
-        }
+            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base, NO_BASES); }
+
+ /** Takes one base for each change, or one for all. */
+ public Ack withOffsetBases(long[] bases) { return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, bases[0], bases.length == 1 ? NO_BASES : bases); }
 
         /** Returns the Kafka offset of one of the batch's changes, if its table is pinned. */
         public long offsetOf(int change) {
-            return offsetBase + sequences[change] - 1;
+            return (offsetBases.length == 0 ? offsetBase : offsetBases[change]) + sequences[change] - 1;
         }
 
         /** Returns when the batch was saved. */
@@ -391,4 +422,30 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /** Writers' batches from another proxy, for one at this level, which answers as if they came from one writer. */
     @Tag(27)
     public record Pass(List<Batch> batches, int level) implements Message {}
+
+    /**
+     * Asks a shard that has ended whether it still has a writer's last acknowledgement.
+     *
+     * @param between if set, only those recoveries are in question, and a shard that they do not concern need not answer
+     */
+    @Tag(1440)
+    public record CheckSaved(
+            int shard, LogPoint point, @Nullable RecoverySpan between) implements Request<SavedChecked> {}
+
+    /** The recoveries after one and up to another, each named by its checksum. */
+    public record RecoverySpan(int after, int through) {}
+
+    /** The point that was asked about, if it is kept. Otherwise where the log ends now, or its start if the shard is gone. */
+    @Tag(1441)
+    public record SavedChecked(LogPoint kept) implements Message {}
+
+    /**
+     * What a session saved in the shards that had a shard's slots before it.
+     *
+     * @param lastNumber 0 if they know of no batch
+     * @param firstStamp at which the first batch of that number's request was saved
+     * @param forgottenThrough they know of every session that has a batch saved above this stamp
+     */
+    @Tag(1442)
+    public record EarlierBatches(long lastNumber, long firstStamp, long forgottenThrough) implements Message {}
 }
