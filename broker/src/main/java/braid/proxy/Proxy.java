@@ -1,5 +1,7 @@
 package braid.proxy;
 
+import braid.link.Futures;
+import braid.catalog.ShardNews;
 import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
 
 import braid.link.Dispatcher;
@@ -49,7 +51,7 @@ public final class Proxy {
 
     private final NodeContext context;
     private final Router router;
-    private final Shards shards;
+    private final Shards shards; private final ShardNews news;
     private final Gather forwarding;
     private final Pacer timetable;
     private final Senders senders;
@@ -69,7 +71,7 @@ public final class Proxy {
     public Proxy(NodeContext context, Router router, Shards shards) {
         this.context = context;
         this.router = router;
-        this.shards = shards;
+        this.shards = shards; this.news = new ShardNews(context.loop(), context.catalog());
         this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
         this.timetable = new Pacer(context.loop(), context.beat()::micros, this::forwardToLeaders);
         this.senders = new Senders(context);
@@ -83,7 +85,9 @@ public final class Proxy {
     public void start() {
         Dispatcher dispatcher = context.dispatcher();
         dispatcher.serve(
-                GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(router.routesFor(request)));
+                GetRoutes.class, (link, request) -> request.ended() == GetRoutes.NO_SHARD
+                        ? CompletableFuture.completedFuture(router.routesFor(request))
+                        : news.after(request.ended()).thenApply(map -> router.routesFor(request)));
         dispatcher.serve(OpenSession.class, this::open);
         dispatcher.serve(ReadBeat.class, this::tellBeat);
         dispatcher.on(Write.class, (link, write) -> {
@@ -122,6 +126,9 @@ public final class Proxy {
 
     private CompletableFuture<SessionOpened> open(Link sender, OpenSession open) {
         int shard = open.shard();
+        if (mayBeGone(shard)) {
+            return refusalFor(shard, ErrorCode.WRITER_FORGOTTEN).thenCompose(why -> mayBeGone(shard) ? CompletableFuture.failedFuture(why) : open(sender, open));
+        }
         int level = router.levelFor(shard, levelOf(sender, open.level()));
         int next = level == 0 ? Leaders.UNKNOWN : router.proxyTo(shard, level - 1);
         if (next == Leaders.UNKNOWN) {
@@ -219,7 +226,28 @@ public final class Proxy {
         toLeaders.flush();
     }
 
+    /** The founding shards stay for good. */
+    private boolean mayBeGone(int shard) {
+        int founding = context.catalog().foundingShards();
+        return founding > 0 && shard >= founding && !news.exists(shard);
+    }
+
+    /** Finds out whether a shard that this node does not know is gone, or only new. */
+    private CompletableFuture<BraidException> refusalFor(int shard, ErrorCode ifGone) {
+        return news.isGone(shard).thenApply(isGone -> isGone ? new BraidException(
+                ifGone,
+                "Shard %d no longer exists, so nobody can tell which writes it saved. Its history has passed retention, or a restore or a forced recovery has given it up."
+                        .formatted(shard)) : context.leaders().unreachable(shard));
+    }
+
     private void refuse(Batch batch) {
+        if (mayBeGone(batch.shard())) {
+            // An intake would take WRITER_FORGOTTEN for the answer to a repeat.
+            ErrorCode code = Batch.isPermanent(batch.session()) ? ErrorCode.CONFLICT : ErrorCode.WRITER_FORGOTTEN;
+            Consumer<BraidException> refuser = why -> answer(Ack.refusing(batch, why));
+            Futures.whenDone(context.loop(), refusalFor(batch.shard(), code), refuser, refuser);
+            return;
+        }
         if (Batch.isPermanent(batch.session())) { // A writer would try another proxy, but an intake has only this one.
             context.leaders().seekDetour(batch.shard());
         }

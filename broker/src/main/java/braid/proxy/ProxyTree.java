@@ -1,8 +1,8 @@
 package braid.proxy;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema.Member;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The shape of all routing. The shards are cut into <em>branches</em> that have at most {@code fanOut} leaders each, and
+ * The shape of all routing. The open shards, in the order of their slots, are cut into <em>branches</em> that have at most {@code fanOut} leaders each, and
  * those are joined, at most {@code fanOut} at a time, until one branch has them all. A proxy of a branch sends to one
  * proxy of each branch below it, or at level 0 to the leaders.
  *
@@ -30,20 +30,22 @@ final class ProxyTree {
      * @param helpers all nodes that hold its shards, in the order in which they become its proxies
      * @param siblings how many branches its level has
      */
-    record Branch(int level, int firstShard, int endShard, Set<Integer> leaders, List<Integer> helpers, int siblings) {}
+    record Branch(int level, List<Integer> shards, Set<Integer> leaders, List<Integer> helpers, int siblings) {
+        int firstShard() {
+            return shards.get(0);
+        }
+    }
 
     private final Map<Integer, String> zones = new HashMap<>();
     private final List<List<Branch>> levels = new ArrayList<>();
-    private final List<Branch[]> byShard = new ArrayList<>();
+    private final List<Map<Integer, Branch>> byShard = new ArrayList<>();
 
     /** Makes the tree of a cluster that has formed. */
     ProxyTree(Catalog catalog, int fanOut) {
         catalog.members()
                 .forEach(member -> zones.put(member.node(), member.card().zone()));
-        List<List<Integer>> replicas = IntStream.range(0, catalog.foundingShards())
-                .mapToObj(catalog::replicasOf)
-                .toList();
-        add(cut(replicas, fanOut));
+        List<Integer> shards = catalog.shardMap().now().shards();
+        add(cut(shards, shards.stream().map(catalog::replicasOf).toList(), fanOut));
         while (levels.get(top()).size() > 1) {
             add(join(levels.get(top()), fanOut));
         }
@@ -58,8 +60,9 @@ final class ProxyTree {
         return levels.get(top()).get(0);
     }
 
+    /** A shard that is not open gets so little that any branch will do. */
     Branch branchOf(int shard, int level) {
-        return byShard.get(level)[shard];
+        return byShard.get(level).getOrDefault(shard, levels.get(level).get(0));
     }
 
     String zoneOf(int node) {
@@ -75,14 +78,14 @@ final class ProxyTree {
     }
 
     private void add(List<Branch> level) {
-        Branch[] branches = new Branch[level.get(level.size() - 1).endShard];
-        level.forEach(branch -> Arrays.fill(branches, branch.firstShard, branch.endShard, branch));
+        Map<Integer, Branch> branches = new HashMap<>();
+        level.forEach(branch -> branch.shards.forEach(shard -> branches.put(shard, branch)));
         levels.add(level);
         byShard.add(branches);
     }
 
     /** Cuts the shards into as few runs as will do, with about equally many leaders. */
-    private List<Branch> cut(List<List<Integer>> replicas, int fanOut) {
+    private List<Branch> cut(List<Integer> shards, List<List<Integer>> replicas, int fanOut) {
         int all = holders(replicas, 0).size();
         int each = divideUp(all, divideUp(all, fanOut));
         List<Integer> bounds = new ArrayList<>(List.of(0));
@@ -101,8 +104,14 @@ final class ProxyTree {
             List<Integer> helpers = Stream.of(2, 1, 0)
                     .flatMap(place -> inTurnsOfZones(List.copyOf(holders(run, place))).stream())
                     .distinct()
+                    
                     .toList();
-            return new Branch(0, bounds.get(i), bounds.get(i + 1), holders(run, 0), helpers, bounds.size() - 1);
+            return new Branch(
+                    0,
+                    shards.subList(bounds.get(i), bounds.get(i + 1)),
+                    holders(run, 0),
+                    helpers,
+                    bounds.size() - 1);
         });
     }
 
@@ -129,8 +138,7 @@ final class ProxyTree {
                 .toList();
         return new Branch(
                 levels.size(),
-                children.get(0).firstShard,
-                children.get(children.size() - 1).endShard,
+                children.stream().flatMap(child -> child.shards.stream()).toList(),
                 leaders,
                 inTurnsOfZones(helpers),
                 siblings);

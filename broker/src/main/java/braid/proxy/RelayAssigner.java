@@ -146,6 +146,6 @@ public final class RelayAssigner {
         View view = View.of(feed, stream);
         return view.existsIn(feed)
                 ? context.mergerShard(view, feed)
-                : 0; // Subscribing says whether it is new or wrong.
+                : router.firstOpenShard(); // Subscribing says whether it is new or wrong.
     }
 }

@@ -7,6 +7,8 @@ import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.GetRoutes;
@@ -61,7 +63,11 @@ public final class Router {
 
     /** Reads the beat that this node follows: that of its branch's head, and so on up the tree. */
     public CompletableFuture<Time> readBeat(List<Shard> held) {
-        int shard = held.isEmpty() ? 0 : Math.max(0, held.get(held.size() - 1).id());
+        int shard = held.stream()
+                .map(Shard::id)
+                .filter(this::knows)
+                .reduce((first, last) -> last)
+                .orElseGet(this::firstOpenShard);
         for (int level = 0; knows(shard) && level <= tree().top(); level++) {
             int head = headOf(tree().branchOf(shard, level));
             if (head != context.self()) {
@@ -84,7 +90,7 @@ public final class Router {
 
     /** Returns whether a batch passes several proxies. */
     boolean isDeep() {
-        return knows(0) && tree().top() > 0;
+        return catalog.foundingShards() > 0 && tree().top() > 0;
     }
 
     /**
@@ -107,7 +113,11 @@ public final class Router {
         List<Route> routes = direct
                 ? routesToLeaders()
                 : List.of(new Route(0, addresses(inOrder(proxiesOf(root), writer.dice(), writer.zone()))));
-        return new Routes(routes, direct, context.rounds().time());
+        ShardMap map = catalog.shardMap();
+        List<ShardRange> open = map.version() > writer.shardsVersion()
+                ? map.ranges().stream().filter(ShardRange::isOpen).toList()
+                : List.of();
+        return new Routes(routes, direct, context.rounds().time(), open);
     }
 
     /**
@@ -160,7 +170,12 @@ public final class Router {
     }
 
     private boolean knows(int shard) {
-        return shard >= 0 && shard < catalog.foundingShards();
+        return catalog.shardMap().isOpen(shard);
+    }
+
+    /** Returns the shard of the first slot, or 0 until the cluster has formed. */
+    int firstOpenShard() {
+        return catalog.shardMap().now().shards().stream().findFirst().orElse(0);
     }
 
     private int leaderOf(int shard) {
@@ -170,9 +185,12 @@ public final class Router {
 
     private List<Route> routesToLeaders() {
         List<Route> routes = new ArrayList<>();
-        for (int shard = 0; shard < catalog.foundingShards(); shard++) {
-            if (shard == 0 || !catalog.replicasOf(shard).equals(catalog.replicasOf(shard - 1))) {
-                routes.add(new Route(shard, addresses(lastIfAvoided(catalog.replicasOf(shard)))));
+        List<Integer> last = List.of();
+        for (ShardRange range : catalog.shardMap().ranges()) {
+            List<Integer> replicas = catalog.replicasOf(range.shard());
+            if (range.isOpen() && (routes.isEmpty() || !replicas.equals(last))) {
+                routes.add(new Route(routes.isEmpty() ? 0 : range.shard(), addresses(lastIfAvoided(replicas))));
+                last = replicas;
             }
         }
         return routes;
