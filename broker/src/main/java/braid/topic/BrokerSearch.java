@@ -8,6 +8,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
+import braid.model.Owners;
+import braid.model.ShardMap;
 import braid.peer.IsolationCheck;
 import braid.peer.NodeContext;
 import braid.peer.PeerProtocol.ExpectProducer;
@@ -21,6 +23,7 @@ import braid.shard.Shards;
 import braid.topic.TopicProtocol.BrokerState;
 import braid.topic.TopicProtocol.GetBroker;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Says where Kafka clients are sent. Each client and each section has its own order of nodes, and gets the first that
@@ -114,18 +116,26 @@ final class BrokerSearch {
                 states.isEmpty() ? List.of() : copiesOfShards(states));
     }
 
+    /** Returns, for the slots of each founding shard, the weakest shard that has any of them now. */
     private List<ShardCopies> copiesOfShards(List<BrokerState> states) {
         Map<Integer, Set<Integer>> inSyncAt = new HashMap<>();
         states.forEach(state -> inSyncAt.put(state.broker().node(), new HashSet<>(state.shardsInSync())));
-        return IntStream.range(0, context.catalog().foundingShards())
-                .mapToObj(shard -> {
-                    List<Integer> nodes = context.catalog().replicasOf(shard);
-                    return new ShardCopies(
-                            nodes,
-                            nodes.stream()
-                                    .filter(node -> inSyncAt.getOrDefault(node, Set.of())
-                                            .contains(shard))
-                                    .toList());
+        Owners owners = context.catalog().shardMap().now();
+        return ShardMap.founding(context.catalog().foundingShards()).ranges().stream()
+                .map(slots -> {
+                    List<ShardCopies> all = new ArrayList<>();
+                    owners.forEachIn(slots.from(), slots.to(), (shard, from, to) -> {
+                        List<Integer> nodes = context.catalog().replicasOf(shard);
+                        all.add(new ShardCopies(
+                                nodes,
+                                nodes.stream()
+                                        .filter(node -> inSyncAt.getOrDefault(node, Set.of())
+                                                .contains(shard))
+                                        .toList()));
+                    });
+                    return Collections.min(
+                            all,
+                            Comparator.comparingInt(copies -> copies.inSync().size()));
                 })
                 .toList();
     }

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.model.ShardRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -37,7 +38,7 @@ final class ChangedEnds {
     private final long fromSlot;
     private final long toSlot;
 
-    private ChangedEnds(Shards shards, SearchPacer steps, Feed feed, ReadEnds read) {
+    private ChangedEnds(Shards shards, SearchPacer steps, Feed feed, ShardRange slots, ReadEnds read) {
         this.shards = shards;
         this.steps = steps;
         this.shard = shards.led(read.shard());
@@ -45,8 +46,7 @@ final class ChangedEnds {
         this.first = feed.layouts().get(0);
         this.after = read.after();
         this.through = shard.closedStamp();
-        this.fromSlot = shard.id() * Table.SLOTS_PER_SHARD;
-        this.toSlot = fromSlot + Table.SLOTS_PER_SHARD;
+        this.fromSlot = slots.from(); this.toSlot = slots.to(); shard.span().requireReaching(Stamps.NONE);
     }
 
     static void serve(NodeContext context, Shards shards) {
@@ -57,8 +57,16 @@ final class ChangedEnds {
             CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : requireLeadership(shard);
             return confirmed
                     .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
-                    .thenComposeAsync(feed -> new ChangedEnds(shards, steps, feed, read).count(), context.loop());
+                    .thenComposeAsync(feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read).count(), context.loop());
         });
+    }
+
+    private static ShardRange slotsOf(NodeContext context, int shard) {
+        ShardRange slots = context.catalog().shardMap().range(shard);
+        if (slots == null) {
+            throw new BraidException(ErrorCode.MOVED, "Shard " + shard + " has no partitions.");
+        }
+        return slots;
     }
 
     /** A leader that is deposed unawares would give an old end. This costs no log entry. */
@@ -74,12 +82,13 @@ final class ChangedEnds {
     private static CompletableFuture<Ends> find(NodeContext context, FindEnds find, AtomicLong highestGiven) {
         context.leaders().requireRoom();
         return context.catalog().requireFeed(find.feed()).thenCompose(feed -> {
-            if (!feed.prefixes().isEmpty() || find.shard() < 0 || find.shard() >= feed.shards()) {
+            if (!feed.prefixes().isEmpty() || find.shard() < 0 ) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND,
                         "'%s' has no Kafka partition in shard %d.".formatted(feed.name(), find.shard()));
             }
-            int recoveries = context.catalog().recoveries().size();
+            slotsOf(context, find.shard());
+ int recoveries = context.catalog().recoveries().size();
             long through = Math.min(find.through(), highestGiven.get());
             CompletableFuture<?> closed = through > Stamps.NONE
                     ? context.leaders().call(new ClosePast(find.shard(), through - 1))

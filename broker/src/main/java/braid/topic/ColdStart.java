@@ -1,5 +1,7 @@
 package braid.topic;
 
+import java.util.function.Consumer;
+import braid.shard.Inheritance;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * write. The disks may be a backup from before those parts' reservations. The parts may then have been acknowledged since.
  *
  * <p>An intake leaves a register in a shard before it first commits a part for it. After a cold start the shard's leader
- * writes the register again once it has that intake's parts.
+ * writes the register again once it has that intake's parts. Successors inherit the registers.
  */
 final class ColdStart {
     private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
@@ -40,7 +42,38 @@ final class ColdStart {
     private static final long PAUSE_MICROS = 20_000;
     private static final Backlog NOTHING = new Backlog(List.of(), new long[0]);
 
-    private record Dated(long stamp, Batch part) {}
+    /** Says that a register is older than the shard, whatever its stamp. */
+    private static final Bytes INHERITED = Bytes.utf8("inherited");
+
+    /** Passes the registers on, and has a successor catch up that begins after its cold start. */
+    record Senders(Consumer<Shard> catchUp) implements Inheritance.Part {
+        @Override
+        public boolean joins(String key) {
+            return key.startsWith(SENDERS);
+        }
+
+        @Override
+        public List<Register> bequest(Shard ended, long from, long to) {
+            return ended.registers().under(SENDERS).stream()
+                    .map(sender -> new Register(sender.key(), Stamps.NONE, INHERITED))
+                    .toList();
+        }
+
+        @Override
+        public Bytes join(String key, List<Bytes> values) {
+            return INHERITED;
+        }
+
+        @Override
+        public void onRegisters(Shard shard, List<Register> changed) {
+            if (shard.replica().isLeader()
+                    && changed.stream().anyMatch(each -> joins(each.key()) && INHERITED.equals(each.value()))) {
+                catchUp.accept(shard);
+            }
+        }
+    }
+
+private record Dated(long stamp, Batch part) {}
 
     private final NodeContext context;
     private final Shard shard;
@@ -54,8 +87,10 @@ final class ColdStart {
         this.shard = shard;
         this.term = shard.replica().term();
         this.reservations = reservations;
+        long startedAfter = shard.marks().coldStartAfter();
         this.senders = shard.registers().under(SENDERS).stream()
-                .filter(sender -> sender.stamp() <= shard.marks().coldStartAfter())
+                .filter(sender -> sender.stamp() <= startedAfter || (startedAfter != Stamps.NONE && INHERITED.equals(sender.value())))
+                .filter(sender -> !shard.span().hasEnded())
                 .toList();
         this.begunAt = context.loop().nowMicros();
     }
@@ -91,10 +126,7 @@ final class ColdStart {
     }
 
     private void attempt() {
-        if (isOver()) {
-            return;
-        }
-        Futures.whenDone(
+        if (isOver()) { return; } if (shard.span().hasEnded()) { shard.awaitIntakes(false); return; } Futures.whenDone(
                 context.loop(),
                 Futures.all(senders.stream().map(this::fetch).toList()).thenCompose(this::save),
                 saved -> {

@@ -3,6 +3,7 @@ package braid.topic;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.model.Feed;
+import braid.model.ShardRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
  * about an offset needs them, also while nothing is written. Only another recovery can change such a count.
  */
 final class EraStarts {
-    private record Key(int feed, long identity, int stream, long stamp, List<Recovery> recoveries) {}
+    private record Key(int feed, long identity, int stream, int lostBy, long stamp, List<Recovery> recoveries) {}
 
     private final Map<Key, Long> counted = new HashMap<>();
 
@@ -26,7 +27,20 @@ final class EraStarts {
     /** Returns a stream's changes through a stamp. The recoveries must have been listed before anything is counted. */
     CompletableFuture<Long> get(
             Feed feed, int stream, long stamp, List<Recovery> recoveries, Supplier<CompletableFuture<Long>> count) {
-        Key key = new Key(feed.id(), feed.identity(), stream, stamp, recoveries);
+        return get(new Key(feed.id(), feed.identity(), stream, Catalog.SHARD, stamp, recoveries), count);
+    }
+
+    /** Does the same for how many of a stream's changes an ended shard has lost, which its successors still count. */
+    CompletableFuture<Long> lostBy(
+            ShardRange ended,
+            Feed feed,
+            int stream,
+            List<Recovery> recoveries,
+            Supplier<CompletableFuture<Long>> count) {
+        return get(new Key(feed.id(), feed.identity(), stream, ended.shard(), ended.until(), recoveries), count);
+    }
+
+    private CompletableFuture<Long> get(Key key, Supplier<CompletableFuture<Long>> count) {
         Long known = counted.get(key);
         return known != null
                 ? CompletableFuture.completedFuture(known)

@@ -21,7 +21,7 @@ import net.jpountz.xxhash.XXHashFactory;
  * When the oldest hashes make way for new ones, a timestamp still covers their records.
  */
 final class EvictedProducers {
-    private static final String BUCKETS = "next/";
+    static final String BUCKETS = "next/";
     private static final int BUCKET_COUNT = 256;
     private static final int HASHES_PER_BUCKET = 256;
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
@@ -39,7 +39,28 @@ final class EvictedProducers {
         this.prefix = prefix;
     }
 
-    /** Notes a mark, a timestamp that none of its records exceeds, and when it was last used. */
+    /** Returns a bucket as a successor of its shard keeps it, whose uptime begins at 0. */
+    static Bytes bequeath(Bytes stored) {
+        return join(List.of(stored));
+    }
+
+    /** Joins the same bucket of several shards. If it then lacks a hash it is full, and so its timestamp counts. */
+    static Bytes join(List<Bytes> stored) {
+        List<Bucket> buckets = stored.stream()
+                .map(value -> Records.decode(Bucket.class, value))
+                .toList();
+        return Records.encode(
+                Bucket.class,
+                new Bucket(
+                        buckets.stream()
+                                .flatMapToLong(bucket -> Arrays.stream(bucket.hashes))
+                                .distinct()
+                                .limit(HASHES_PER_BUCKET)
+                                .toArray(),
+                        buckets.stream().mapToLong(Bucket::latest).max().orElse(0), 0));
+    }
+
+/** Notes a mark, a timestamp that none of its records exceeds, and when it was last used. */
     void add(String mark, long latest, long usedAt) {
         add(hashOf(mark), latest, usedAt);
     }

@@ -49,11 +49,11 @@ final class Forwarder {
         }
     }
 
-    /** Returns whether the answer says that a waiting batch can never be saved, as its shard has a later one. */
+    /** Returns whether the answer says that a waiting batch can never be saved, as its shard has a later one, or has ended and lost it. */
     boolean isPassed(Ack ack) {
         return queueAwaiting(ack) != null
                 && ack.failure() != null
-                && ack.failure().code() == ErrorCode.CONFLICT;
+                && (ack.failure().code() == ErrorCode.CONFLICT || ack.failure().code() == ErrorCode.MOVED);
     }
 
     /** Returns whether the answer says that a waiting batch is saved. */

@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.model.ShardMap;
+import braid.model.Owners;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -60,7 +62,7 @@ import org.jspecify.annotations.Nullable;
  * unsaved one of its producer and partition: a client takes the answer to a batch for that to all earlier ones.
  *
  * <p>A round is committed only once each of its shards has a {@link Reservation} for its keys. So however late a part comes,
- * it cannot land over a newer write.
+ * it cannot land over a newer write. A shard does not end while it has a reservation, so no part has to follow a move.
  *
  * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
@@ -85,7 +87,8 @@ final class Intake {
     /** A round that is planned this long before a tick is committed by the time that the proxies send. */
     private static final long LEAD_MICROS = 2_000;
 
-    private static final long TIDY_MICROS = 1_000_000;
+    private static final long MOVE_PAUSE_MICROS = 10_000;
+private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
     private static final Outcome UNCONFIRMED = new Outcome(Failure.of(new BraidException(
             ErrorCode.UNAVAILABLE, "A shard that saved a part of the batch is down, or was recovered by force.")));
@@ -149,6 +152,13 @@ final class Intake {
     private final Loop.Timer tidier;
 
     private BitSet stalled = new BitSet();
+    
+    /** Those by which the waiting batches' shards were found. */
+    private Owners owners = ShardMap.NONE.now();
+
+    /** Whether the last plan met a shard that is ending, so that the next waits a moment for its successors. */
+    private boolean awaitsMove;
+
     private IntakeRegistration introductions;
     private ProducerSequences producers;
     private Head head;
@@ -173,7 +183,7 @@ final class Intake {
         this.context = context;
         this.shard = shard;
         this.forwarder = new Forwarder(context.loop(), proxy);
-        this.reserver = new Reserver(context, shard.id(), STALL_MICROS, this::onReserved);
+        this.reserver = new Reserver(context, shard.id(), STALL_MICROS, this::onReserved, this::awaitMove);
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::planRound);
         this.roster = roster;
@@ -210,7 +220,7 @@ final class Intake {
                 new ArrayList<>(),
                 new BitSet(),
                 new CompletableFuture<>());
-        batches.forEach(batch -> validate(batch, submission));
+        followMoves(); batches.forEach(batch -> validate(batch, submission));
         submission.shards.forEach(introductions::begin);
         waiting.add(submission);
         waitingBytes += bytes;
@@ -295,7 +305,9 @@ final class Intake {
         return ErasureNote.cover(shard, storedHeadStamp());
     }
 
-    void resend() {
+    void onShardsMoved() { advance(); }
+
+void resend() {
         forwarder.resend();
     }
 
@@ -388,7 +400,7 @@ final class Intake {
     }
 
     /** Rounds are answered in order, so a repeat is answered only after the round that holds its first copy. */
-    private void advance() {
+    private void advance() { followMoves();
         List<Submission> answered = new ArrayList<>();
         for (OpenRound round :
                 open.stream().takeWhile(each -> !hasLoss() && isSettled(each)).toList()) {
@@ -412,6 +424,32 @@ final class Intake {
             pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
             pacer.request();
         }
+    }
+
+    /** Finds the shards of the waiting batches anew, if any have moved. */
+    private void followMoves() {
+        Owners present = context.catalog().shardMap().now();
+        if (owners.equals(present)) {
+            return;
+        }
+        owners = present;
+        awaitsMove = false;
+        endPlan(new BitSet());
+        for (Submission submission : waiting) {
+            submission.shards.clear();
+            submission.outcomes.clear();
+            submission.batches.forEach(batch -> validate(batch, submission));
+            submission.shards.forEach(introductions::begin);
+        }
+    }
+
+    private void awaitMove() {
+        endPlan(new BitSet());
+        awaitsMove = true;
+        context.loop().schedule(MOVE_PAUSE_MICROS, () -> {
+            awaitsMove = false;
+            advance();
+        });
     }
 
     /** Returns whether a round waits for no shard but stalled ones. */
@@ -467,7 +505,7 @@ final class Intake {
     }
 
     private boolean isPlanDue() {
-        return reserver.plan() == null && hasRoom() && isReady(waiting.peek()) && !hasLoss();
+        return reserver.plan() == null && !awaitsMove && hasRoom() && isReady(waiting.peek()) && !hasLoss();
     }
 
     private boolean isRoundDue() {
@@ -482,13 +520,12 @@ final class Intake {
     }
 
     /** Asks the shards to reserve the keys of the next round, perhaps while the last is still being committed. */
-    private void planRound() {
+    private void planRound() { followMoves();
         refuseLate();
         if (!isPlanDue()) {
             return;
         }
-        Reserver.Plan plan = reserver.new Plan(Math.max(Math.max(head.number, proposedNumber) + 1, FIRST_NUMBER));
-        long bytes = 0;
+        Reserver.Plan plan = reserver.new Plan(Math.max(Math.max(head.number, proposedNumber) + 1, FIRST_NUMBER), owners); long bytes = 0;
         for (Submission submission : waiting) {
             bytes += submission.bytes;
             if (!isReady(submission) || bytes > ROUND_BYTES) {
@@ -530,8 +567,7 @@ final class Intake {
         long room = STORED_BYTES - setAside(puts);
         long number = plan.number;
         Splitter splitter = new Splitter(
-                context.catalog(),
-                Batch.permanentSession(shard.id()),
+                context.catalog(), plan.owners, Batch.permanentSession(shard.id()),
                 number,
                 target -> oldestRoundFor(target, number),
                 Math.min(waitingBytes, ROUND_BYTES));
@@ -611,7 +647,7 @@ final class Intake {
     private void validate(ProducerBatch batch, Submission into) {
         try {
             DropNotes.requireCurrent(batch.table(), shard, context.catalog());
-            into.shards.add(Splitter.shardsOf(batch, context.catalog()));
+            into.shards.add(Splitter.shardsOf(batch, context.catalog(), owners));
             into.outcomes.add(SAVED);
         } catch (BraidException refusal) {
             into.shards.add(new BitSet());

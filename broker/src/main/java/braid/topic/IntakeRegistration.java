@@ -46,18 +46,18 @@ final class IntakeRegistration {
     }
 
     private void attempt(int shard) {
-        if (closed) {
+        if (closed) { return; }
+        if (!context.catalog().shardMap().isOpen(shard) && context.catalog().foundingShards() > 0) { // It gets no more parts.
+            begun.clear(shard);
+            onEnded(shard);
             return;
         }
         Futures.whenDone(
                 context.loop(),
                 ColdStart.introduce(context, intake, shard),
-                done -> {
-                    pending.remove(shard);
-                    if (!closed) {
-                        context.loop().execute(onDone);
-                    }
-                },
+                done -> onEnded(shard),
                 refusal -> context.loop().schedule(PAUSE_MICROS, () -> attempt(shard)));
     }
+
+private void onEnded(int shard) { pending.remove(shard); if (!closed) { context.loop().execute(onDone); } }
 }

@@ -1,5 +1,12 @@
 package braid.topic;
 
+import braid.protocol.Numbering.Gap;
+import braid.protocol.Numbering;
+import braid.model.ShardRange;
+import braid.model.ShardMap;
+import braid.model.Owners;
+import braid.catalog.RecoveredRanges;
+import braid.catalog.RangeMove;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -69,9 +76,9 @@ final class Offsets {
     private final EraStarts eraStarts;
     private final Feed feed;
     private final int stream;
-    private final SortedMap<Integer, PartitionSet> partitions;
+    private final ShardMap map; private final StreamCounts counts;
 
-    private Offsets(NodeContext context, EraStarts eraStarts, Feed feed, int stream) {
+    private Offsets(NodeContext context, EraStarts eraStarts, ShardMap map, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
                 || stream < 0
                 || stream >= feed.layouts().get(0).streams()) {
@@ -83,7 +90,7 @@ final class Offsets {
         this.eraStarts = eraStarts;
         this.feed = feed;
         this.stream = stream;
-        this.partitions = feed.partitionsOf(stream, feed.layouts().get(0), SlotShards.FOUNDING);
+        this.map = map; this.counts = new StreamCounts(leaders, map, feed, stream);
     }
 
     static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
@@ -92,15 +99,16 @@ final class Offsets {
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.LEAST_JUMP;
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
-                .thenCompose(feed -> new Offsets(context, eraStarts, feed, request.stream())
-                        .find(request, List.copyOf(catalog.recoveries())));
+                .thenCompose(feed -> context.leaders().acrossMoves(map -> new Offsets(context, eraStarts, map, feed, request.stream()).find(request, List.copyOf(catalog.recoveries()))));
     }
 
     static CompletableFuture<Offset> claim(NodeContext context, EraStarts eraStarts, ClaimOffset claim) {
         context.leaders().requireRoom();
         FindOffset end = new FindOffset(claim.feed(), claim.stream(), Goal.LATEST, claim.offset());
         return context.catalog().requireFeed(claim.feed()).thenCompose(feed -> {
-            var shards = new Offsets(context, eraStarts, feed, claim.stream()).partitions.keySet();
+            // The founding shards stay, and so do the refusals that they keep.
+    ShardMap founding = ShardMap.founding(feed.shards());
+    var shards = new Offsets(context, eraStarts, founding, feed, claim.stream()).counts.partitionsIn(founding).keySet();
             int shard = shards.stream().findFirst().orElse(0);
             return RefusedOffsets.claim(context.leaders(), shard, feed, claim, () -> find(context, eraStarts, end));
         });
@@ -108,11 +116,29 @@ final class Offsets {
 
     /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
     private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
-        OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
+        requireErasBegun();
+        OffsetBases bases = OffsetBases.of(context.catalog(), feed, stream);
+        return new OffsetGaps(counts, eraStarts, recoveries).find(this::trimmedThrough).thenCompose(gaps -> find(request, recoveries, bases, gaps));
+    }
+
+    /** The era of a successor that was recovered in its move begins where the successor does, which only the map will say. */
+    private void requireErasBegun() {
+        List<Recovery> recoveries = context.catalog().recoveriesOfChanges();
+        if (!recoveries.isEmpty()
+                && context.catalog().all(RangeMove.UNDER_WAY, "").stream()
+                        .flatMap(move -> move.successors().stream())
+                        .filter(next -> recoveries.stream().anyMatch(recovery -> recovery.concerns(next.shard())))
+                        .anyMatch(next -> !counts.partitionsIn(StreamCounts.only(next.from(), next.to(), map.now()))
+                                .isEmpty())) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "A shard that was recovered is in the middle of a move.");
+        }
+    }
+
+private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> lastingEarliest(request.given());
             case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST ->
-                atHighest((shard, set) -> leaders.call(new GivenEarliest(
+                atHighest(map, (shard, set) -> leaders.call(new GivenEarliest(
                         shard,
                         set,
                         request.given(),
@@ -125,7 +151,7 @@ final class Offsets {
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
             case STAMP_TIME -> within((first, last) -> from(Stamps.ofMillis(request.given()), first, last));
             case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last));
-            case OFFSET -> within((first, last) -> near(request.given(), first, last));
+            case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
         List<CompletableFuture<Long>> eras = bases.recoveries().stream()
@@ -133,8 +159,7 @@ final class Offsets {
                 .toList();
         return found.thenCombine(
                 Futures.all(eras),
-                (point, kept) -> new Offset(
-                        point.changes,
+                (point, kept) -> new Offset(point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps),
                         point.stamp,
                         recoveries.size(),
                         kept,
@@ -142,12 +167,12 @@ final class Offsets {
                         bases.bases(),
                         point.stranded,
                         point.isTrimmedBySize,
-                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT));
+                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT, gaps));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
         long kept =
-                partitions.keySet().stream().mapToLong(recovery::keptIn).min().orElseThrow();
+                RecoveredRanges.ofKafkaPartition(context.catalog(), feed, stream).stream().mapToLong(recovery::keptIn).min().orElseThrow();
         return earliest()
                 .thenCompose(first -> kept < first.stamp()
                         ? completedFuture(Offset.NONE)
@@ -155,33 +180,31 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> earliest() {
-        return atHighest((shard, set) -> leaders.call(new Earliest(shard, set)));
+        return atHighest(map, (shard, set) -> leaders.call(new Earliest(shard, set)));
     }
 
     /** Spares the count, which reads history files, if nothing has been trimmed since the caller last asked. */
     private CompletableFuture<Point> earliestUnlessAt(long knownStamp) {
-        return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
-                .thenApply(stamps -> stamps.max().orElse(Stamps.NONE))
-                .thenCompose(stamp -> stamp == knownStamp ? completedFuture(new Point(Offset.NONE, stamp)) : at(stamp));
+        return trimmedThrough().thenCompose(stamp -> stamp == knownStamp ? completedFuture(new Point(Offset.NONE, stamp)) : at(stamp));
+    }
+
+    private CompletableFuture<Long> trimmedThrough() {
+        return counts.each(map, (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+                .thenApply(stamps -> stamps.max().orElse(Stamps.NONE));
     }
 
     private CompletableFuture<Point> trimmed() {
-        LongAccumulator highest = new LongAccumulator(Math::max, Stamps.NONE);
-        return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenCompose(last -> {
-                    highest.accumulate(last.stamp());
-                    return last.stamp() == Stamps.NONE
-                            ? completedFuture(0L)
-                            : count(new Count(shard, set, last.stamp()));
-                }))
-                .thenApply(LongStream::sum)
-                .exceptionallyCompose(Offsets::retryIfTrimmed)
-                .thenApply(changes -> new Point(changes, highest.get()));
+        Map<Integer, Long> last = new TreeMap<>();
+        return counts.each(map, (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(trim -> last.merge(shard, trim.stamp(), Math::max)))
+                .thenApply(stamps -> stamps.max().orElse(Stamps.NONE))
+                .thenCompose(highest -> counts.ownThrough(shard -> TableStamps.ofAll(requireNonNull(last.get(shard))))
+                        .thenApply(changes -> new Point(changes, highest)));
     }
 
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */
     private CompletableFuture<Point> lastingEarliest(long reader) {
         Map<Integer, GivenUp> given = new TreeMap<>();
-        return each((shard, set) -> leaders.call(new LastingEarliest(shard, set, reader))
+        return counts.each(map, (shard, set) -> leaders.call(new LastingEarliest(shard, set, reader))
                         .thenApply(answer -> {
                             given.put(shard, answer);
                             return answer.through();
@@ -195,11 +218,11 @@ final class Offsets {
                     boolean isTrimmedBySize =
                             first.changes > 0 && given.values().stream().anyMatch(GivenUp::isBySize);
 
-                    return (partitions.entrySet().stream()
+                    return (counts.partitionsIn(map).entrySet().stream()
                                             .allMatch(part ->
                                                     gone.apply(part.getKey()).lowestIn(part.getValue()) == first.stamp)
                                     ? completedFuture(first.changes)
-                                    : countAt(gone))
+                                    : counts.ownThrough(gone))
                             .thenApply(
                                     old -> new Point(first.changes, first.stamp, first.changes - old, isTrimmedBySize));
                 });
@@ -207,13 +230,12 @@ final class Offsets {
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */
     private CompletableFuture<Point> latest() {
-        return atHighest((shard, set) -> leaders.call(new Close(shard, Stamps.NONE)));
+        return atHighest(map.now(), (shard, set) -> leaders.call(new Close(shard, Stamps.NONE)));
     }
 
     private CompletableFuture<Point> recent() {
-        return each((shard, set) ->
-                        leaders.call(new Count(shard, set, Long.MAX_VALUE)).thenApply(Counted::changes))
-                .thenApply(counts -> new Point(counts.sum(), Stamps.NONE));
+        return counts.each(map.now(), (shard, set) -> leaders.call(new Count(shard, set, Long.MAX_VALUE)).thenApply(Counted::changes))
+                .thenApply(all -> new Point(all.sum(), Stamps.NONE));
     }
 
     private CompletableFuture<Point> within(BiFunction<Point, Point, CompletableFuture<Point>> search) {
@@ -225,7 +247,7 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
-        return ShardDates.of(context, partitions.keySet())
+        return ShardDates.of(context, counts.partitionsIn(map).keySet())
                 .thenCompose(byShard ->
                         from(ShardDates.least(byShard, dates -> firstStampAt(millis, dates, false)), first, last));
     }
@@ -256,9 +278,9 @@ final class Offsets {
         if (position.stamp() > last.stamp()) {
             return completedFuture(last);
         }
-        return each((shard, set) -> position.changesIn(set, (part, stamp) -> count(new Count(shard, part, stamp))))
-                .thenApply(counts -> new Point(counts.sum(), position.stamp()))
-                .exceptionallyCompose(Offsets::retryIfTrimmed);
+        return counts.each(map.at(position.stamp()), (shard, set) -> position.changesIn(set, (part, stamp) -> counts.ask(new Count(shard, part, stamp))))
+                .thenApply(all -> new Point(all.sum(), position.stamp()))
+                .exceptionallyCompose(StreamCounts::retryIfTrimmed);
     }
 
     /**
@@ -266,15 +288,16 @@ final class Offsets {
      * a leap of the clocks has dated in the future.
      */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
-        return ShardDates.of(context, partitions.keySet())
+        return ShardDates.of(context, counts.partitionsIn(map).keySet())
                 .thenCompose(byShard -> {
                     long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
                     return from(due, first, last)
-                            .thenCompose(kept -> each((shard, set) -> {
+                            .thenCompose(kept -> counts.each(map.above(first.stamp()), (shard, set) -> {
                                 Dates dates = requireNonNull(byShard.get(shard));
                                 long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
-                                return leaders.call(new FindTimestamp(
-                                                shard, set, first.stamp(), last.stamp(), millis, firstStamp))
+                                ShardRange range = requireNonNull(map.range(shard));
+    long after = map.before(shard).isEmpty() ? first.stamp() : Math.max(first.stamp(), range.since());
+    return leaders.call(new FindTimestamp(shard, set, after, Math.min(last.stamp(), range.until()), millis, firstStamp))
                                         .thenApply(Stamped::stamp);
                             }));
                 })
@@ -297,7 +320,7 @@ final class Offsets {
                 .firstStampReaching(
                         request.partitions(), request.after(), new SearchTime(request.millis(), request.firstStamp()))
                 .thenApply(stamp -> new Stamped(stamp.orElse(Long.MAX_VALUE)))
-                .exceptionallyCompose(Offsets::retryIfTrimmed);
+                .exceptionallyCompose(StreamCounts::retryIfTrimmed);
     }
 
     private CompletableFuture<Point> near(long offset, Point first, Point last) {
@@ -322,42 +345,11 @@ final class Offsets {
                         : search(offset, below, probe, Math.min(step, Long.MAX_VALUE / 4) * 4));
     }
 
-    private CompletableFuture<Point> atHighest(BiFunction<Integer, PartitionSet, CompletableFuture<Stamped>> ask) {
-        return each((shard, set) -> ask.apply(shard, set).thenApply(Stamped::stamp))
+    private CompletableFuture<Point> atHighest(SlotShards shards, BiFunction<Integer, PartitionSet, CompletableFuture<Stamped>> ask) { return counts.each(shards,(shard, set) -> ask.apply(shard, set).thenApply(Stamped::stamp))
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)));
     }
 
     private CompletableFuture<Point> at(long stamp) {
-        return countAt(shard -> TableStamps.ofAll(stamp)).thenApply(changes -> new Point(changes, stamp));
-    }
-
-    private CompletableFuture<Long> countAt(IntFunction<TableStamps> stampsOfShard) {
-        return each((shard, set) -> stampsOfShard.apply(shard).split(set).entrySet().stream()
-                        .map(part -> count(new Count(shard, part.getValue(), part.getKey())))
-                        .reduce((some, more) -> some.thenCombine(more, Long::sum))
-                        .orElseThrow())
-                .thenApply(LongStream::sum)
-                .exceptionallyCompose(Offsets::retryIfTrimmed);
-    }
-
-    private CompletableFuture<Long> count(Count request) {
-        return leaders.call(request)
-                .thenCompose(counted -> counted.stamp() == request.stamp()
-                        ? completedFuture(counted.changes())
-                        : leaders.call(new Close(request.shard(), request.stamp()))
-                                .thenCompose(closed -> count(request)));
-    }
-
-    /** A step of a search that has just been trimmed says nothing about the offset that is looked for. */
-    private static <T> CompletableFuture<T> retryIfTrimmed(Throwable failure) {
-        return Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
-                ? Futures.refused(ErrorCode.BUSY, "History was trimmed while an offset was looked for.")
-                : CompletableFuture.failedFuture(failure);
-    }
-
-    private CompletableFuture<LongStream> each(BiFunction<Integer, PartitionSet, CompletableFuture<Long>> ask) {
-        List<CompletableFuture<Long>> answers = new ArrayList<>();
-        partitions.forEach((shard, set) -> answers.add(ask.apply(shard, set)));
-        return Futures.all(answers).thenApply(all -> all.stream().mapToLong(Long::longValue));
+        return counts.through(stamp).thenApply(changes -> new Point(changes, stamp));
     }
 }

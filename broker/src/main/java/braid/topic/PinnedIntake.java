@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
 final class PinnedIntake {
     static final String PREFIX = "pinned/";
 
-    private static final String HEAD = PREFIX + "head";
+    static final String HEAD = PREFIX + "head";
 
     /** So much may always wait. More may while the node's other pinned intakes leave room. */
     private static final long WAITING_BYTES = 4L * PRODUCE_BYTES;
@@ -65,7 +65,7 @@ final class PinnedIntake {
      * @param uptime for how many microseconds the intake has had a leader
      * @param recoveries how many of the cluster's forced recoveries and restores it has dealt with
      */
-    private record Head(long uptime, int recoveries) {}
+    record Head(long uptime, int recoveries) {}
 
     private record Writer(String token, int table) {}
 
@@ -120,7 +120,7 @@ final class PinnedIntake {
 
     /** An intake that nobody writes to must also give up memory that is short. */
     void tidy() {
-        if (!shard.hasRoomForProducers()) {
+        if (!shard.hasRoomForProducers() && !shard.span().hasEnded()) {
             sweeps = true;
             advanceSoon();
         }
@@ -130,8 +130,7 @@ final class PinnedIntake {
         return waitingBytes;
     }
 
-    CompletableFuture<Produced> submit(List<ProducerBatch> batches, String token, @Nullable LeaderTime deadline) {
-        long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
+    CompletableFuture<Produced> submit(List<ProducerBatch> batches, String token, @Nullable LeaderTime deadline) { shard.span().requireReaching(Stamps.NONE); long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
         if (bytes > PRODUCE_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + PRODUCE_BYTES + " bytes.");
         }
@@ -245,9 +244,10 @@ final class PinnedIntake {
     /** The next entry is begun in a task of its own, since this one completes while the shard applies it. */
     private void whenCommitted(CompletableFuture<Long> entry, List<Submission> submissions, Runnable next) {
         Futures.whenDone(
-                loop,
-                entry,
-                stamp -> {
+                loop, entry.thenApply(stamp -> {
+                    shard.span().requireReaching(stamp); // The successors may lack what a later entry says.
+                    return stamp;
+                }), stamp -> {
                     next.run();
                     loop.execute(this::advance);
                 },
@@ -268,7 +268,7 @@ final class PinnedIntake {
                     each -> each.answer.complete(Produced.late(shard.tenure().now())));
             return;
         }
-        BraidException retry = new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
+        BraidException retry = why.code() == ErrorCode.MOVED ? why : new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
         all.forEach(each -> each.answer.completeExceptionally(retry));
     }
 

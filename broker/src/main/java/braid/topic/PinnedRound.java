@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.model.ShardRange;
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.link.LinkProtocol.Failure;
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
 /** Gathers what one entry of a {@link PinnedIntake} commits, and afterwards knows each batch's offset. */
 final class PinnedRound {
     /** Put before the key of a producer's mark, this gives that of its last batches' offsets. */
-    private static final String OFFSETS = "offsets/";
+    static final String OFFSETS = "offsets/";
 
     private final Catalog catalog;
     private final Shard shard;
@@ -56,7 +57,7 @@ final class PinnedRound {
     Supplier<Outcome> admit(ProducerBatch batch) {
         String key = OFFSETS + producers.keyOf(batch);
         try {
-            long base = OffsetBases.of(catalog, checkedTableOf(batch), List.of(shard.id()))
+            long base = OffsetBases.of(catalog, checkedTableOf(batch), batch.stream())
                     .last();
             if (producers.accept(batch, uptime)) {
                 add(batch, key, base);
@@ -103,7 +104,12 @@ final class PinnedRound {
                 throw misplaced();
             }
         });
-        if (table.foundingShardOf(batch.stream()) != shard.id()) {
+        ShardRange slots = catalog.shardMap().range(shard.id());
+        if (slots == null) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE, "This node has not heard that shard " + shard.id() + " has begun.");
+        }
+        if (!slots.contains(table.slotOf(batch.stream()))) {
             throw misplaced();
         }
         return feed;

@@ -1,5 +1,7 @@
 package braid.topic;
 
+import java.util.Collections;
+import braid.wire.Bytes;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
@@ -42,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
 final class ProducerSequences {
-    private static final String MARKS = "mark/";
-    private static final String LOST_CHANGES = "lost/changes";
+    static final String MARKS = "mark/";
+    static final String LOST_CHANGES = "lost/changes";
 
     /** Only earlier releases wrote this, with the same meaning for producers. */
     private static final String LOST_MARKS = "lost/marks";
@@ -73,6 +75,7 @@ final class ProducerSequences {
      * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
      * @param reuses for how many more batches the producer may take a number back without being refused for it
      * @param skipped how many numbers from {@code next} on a refused batch has used up, so that the producer may pass them
+     * @param precedesLoss whether it was made before the last loss, though it was inherited in one entry with the record of that
      */
     private record Mark(
             long producer,
@@ -87,8 +90,7 @@ final class ProducerSequences {
             int reuses,
             @Nullable Doubt storedDoubt,
             @Nullable ReusedSequences storedUnanswered,
-            int skipped) {
-        Mark(
+            int skipped, boolean precedesLoss) { Mark(
                 long producer,
                 int epoch,
                 int next,
@@ -109,9 +111,7 @@ final class ProducerSequences {
                     traces,
                     0,
                     doubt.batches() > 0 ? doubt : null,
-                    null,
-                    0);
-        }
+                    null, 0, false); }
 
         Mark withReuses(int count, ReusedSequences unanswered, int nowSkipped) {
             return new Mark(
@@ -127,7 +127,12 @@ final class ProducerSequences {
                     count,
                     storedDoubt,
                     unanswered.isEmpty() ? null : unanswered,
-                    nowSkipped);
+                    nowSkipped, false); }
+
+        Mark bequeathed(long uptime, boolean isBeforeLoss) {
+            return new Mark(producer, epoch, next, recent, usedAt - uptime, fences, checksums, 0,
+                    stored == null ? null : stored.earlierBy(uptime), reuses, storedDoubt,
+                    storedUnanswered == null ? null : storedUnanswered.earlierBy(uptime), skipped, precedesLoss || isBeforeLoss);
         }
 
         ReusedSequences unanswered(long now) {
@@ -177,6 +182,23 @@ final class ProducerSequences {
     /** Sequence numbers have 31 bits, and wrap. */
     static boolean isBefore(int sequence, int other) {
         return (sequence - other) << 1 < 0;
+    }
+
+    /** Returns a mark as a successor of its shard keeps it, whose uptime begins at 0 and whose registers are all of one age. */
+    static Bytes bequeath(Register mark, long uptime, long lastLoss) {
+        return Records.encode(Mark.class, markIn(mark).bequeathed(uptime, mark.stamp() < lastLoss));
+    }
+
+    static Bytes lossAfter(int recoveries) {
+        return Records.encode(Loss.class, new Loss(0, recoveries));
+    }
+
+    static Bytes latestLoss(List<Bytes> losses) {
+        return Collections.max(losses, Comparator.comparingInt(loss -> Records.decode(Loss.class, loss).recoveries));
+    }
+
+    static Stream<Register> lossesIn(Shard shard, String prefix) {
+        return Stream.of(LOST_MARKS, LOST_CHANGES).map(key -> shard.registers().get(prefix + key)).filter(Objects::nonNull);
     }
 
     /** Returns the put that ends every producer with a mark, and every other that began before so many recoveries. */
@@ -301,10 +323,7 @@ final class ProducerSequences {
         }
         Register stored = shard.registers().get(key);
         if (stored != null) {
-            if (stored.stamp() < lastLoss()) {
-                throw fromBeforeALoss();
-            }
-            return markIn(stored);
+            Mark mark = markIn(stored); if (mark.precedesLoss || stored.stamp() < lastLoss()) { throw fromBeforeALoss(); } return mark;
         }
         boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
         if (!goesOn && beganBeforeALoss(batch.producer())) {
@@ -521,7 +540,7 @@ final class ProducerSequences {
     private void forget(Register register, List<Put> puts) {
         Mark mark = markIn(register);
         forgotten.add(register.key(), mark.traces().latestOr(context.loop().wallMicros() / 1000), mark.usedAt);
-        if (mark.fences == 0 && register.stamp() > lastLoss()) {
+        if (mark.fences == 0 && !mark.precedesLoss && register.stamp() >= lastLoss()) {
             forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
         }
         puts.add(new Put(register.key(), Put.ANY, null));
@@ -543,10 +562,7 @@ final class ProducerSequences {
         return losses().mapToLong(Register::stamp).max().orElse(0);
     }
 
-    private Stream<Register> losses() {
-        return Stream.of(LOST_MARKS, LOST_CHANGES)
-                .map(key -> shard.registers().get(prefix + key))
-                .filter(Objects::nonNull);
+    private Stream<Register> losses() { return lossesIn(shard, prefix);
     }
 
     private static Loss lossIn(Register register) {

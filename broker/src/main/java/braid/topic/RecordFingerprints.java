@@ -271,6 +271,10 @@ record RecordFingerprints(
                 connection, own, earlier, movedAt, latest, untraced, dropped, refused, all, lastRefusal);
     }
 
+    RecordFingerprints earlierBy(long micros) {
+        return new RecordFingerprints(connection, own, earlier, movedAt - micros, latest, untraced, dropped, refused, spans, lastRefusal);
+    }
+
     /** Returns whether a batch may be one whose trace was dropped. */
     boolean mayHaveDropped(ProducerBatch batch, long now) {
         return dropped > 0 && isRecent(now) && firstTimestampOf(batch) <= untraced;

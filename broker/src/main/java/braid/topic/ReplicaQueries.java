@@ -1,10 +1,14 @@
 package braid.topic;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.SlotShards;
+import braid.model.PartitionSet;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.History;
@@ -30,37 +34,54 @@ final class ReplicaQueries {
         context.leaders().requireRoom();
         long stamp = Stamps.ofMillis(Math.max(1, request.line().millis())) - 1;
         return context.catalog().requireFeed(request.feed()).thenCompose(feed -> {
-            if (request.stream() < 0
-                    || request.stream() >= feed.layouts().get(0).streams()) {
+            if (request.stream() < 0 || request.stream() >= feed.layouts().get(0).streams()) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "The feed has no such stream.");
             }
-            var partitions = feed.partitionsOf(request.stream(), feed.layouts().get(0), SlotShards.FOUNDING);
+            ShardMap map = context.catalog().shardMap();
             long base =
-                    OffsetBases.of(context.catalog(), feed, partitions.keySet()).last();
-            List<CompletableFuture<Optional<Peeked>>> shards = new ArrayList<>();
-            partitions.forEach((shard, set) -> shards.add(askReplicas(
-                    context,
-                    new PeekShard(shard, set, List.of(stamp, request.line().stampIfSilent(shard), Long.MAX_VALUE)))));
+                    OffsetBases.of(context.catalog(), feed, request.stream()).last();
+            List<CompletableFuture<Optional<History>>> shards = new ArrayList<>();
+            feed.partitionsOf(request.stream(), feed.layouts().get(0), map)
+                    .forEach((shard, set) -> shards.add(ofShard(context, map, shard, set, stamp, request.line())));
             return Futures.all(shards).thenApply(answers -> historyOf(answers, request.line(), base));
         });
     }
 
-    private static History historyOf(List<Optional<Peeked>> shards, StampBarrier line, long base) {
-        boolean isWhole = shards.stream().allMatch(Optional::isPresent);
-        long beforeLine = sum(shards, 0);
-        long notNewer = sum(shards, 1);
-        long all = sum(shards, 2);
-        if (beforeLine == 0 && !isWhole) {
-            throw new BraidException(ErrorCode.UNAVAILABLE, "No replica of a shard has answered.");
-        }
-        return new History(beforeLine > 0, all > notNewer || (!isWhole && line.silentShards() != 0), base + all);
+    /** A shard's counts go on from its predecessors', so only an open one's adds to the end. One that follows a silent shard is as unsure. */
+    private static CompletableFuture<Optional<History>> ofShard(
+            NodeContext context, ShardMap map, int shard, PartitionSet set, long lastBeforeLine, StampBarrier line) {
+        ShardRange range = requireNonNull(map.range(shard));
+        long lowest = map.before(shard).isEmpty() ? Stamps.NONE : range.since();
+        long sureThrough = map.before(shard).stream()
+                .mapToLong(earlier -> line.stampIfSilent(earlier.shard()))
+                .reduce(line.stampIfSilent(shard), Math::min);
+        return askReplicas(
+                        context,
+                        new PeekShard(
+                                shard,
+                                set,
+                                List.of(
+                                        Math.max(lowest, lastBeforeLine),
+                                        Math.max(lowest, sureThrough),
+                                        Long.MAX_VALUE)))
+                .thenApply(answer -> answer.map(Peeked::changes)
+                        .map(counts -> new History(
+                                lastBeforeLine >= lowest && counts.get(0) > 0,
+                                counts.get(2) > counts.get(1),
+                                range.isOpen() ? counts.get(2) : 0)));
     }
 
-    private static long sum(List<Optional<Peeked>> shards, int stamp) {
-        return shards.stream()
-                .flatMap(Optional::stream)
-                .mapToLong(shard -> shard.changes().get(stamp))
-                .sum();
+    private static History historyOf(List<Optional<History>> shards, StampBarrier line, long base) {
+        List<History> answers = shards.stream().flatMap(Optional::stream).toList();
+        boolean isWhole = answers.size() == shards.size();
+        boolean exists = answers.stream().anyMatch(History::exists);
+        if (!exists && !isWhole) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "No replica of a shard has answered.");
+        }
+        return new History(
+                exists,
+                answers.stream().anyMatch(History::hasNewer) || (!isWhole && line.silentShards() != 0),
+                base + answers.stream().mapToLong(History::endOffset).sum());
     }
 
     static CompletableFuture<Peeked> ofReplica(Shards shards, PeekShard request) {

@@ -21,6 +21,9 @@ public record Reservation(int intake, long round, long id, long[] keys) {
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
     private static final int HASH_BITS = 48;
 
+    /** Stands for records without a key. No key has this hash, but the shard must know that a part is coming. */
+    static final long KEYLESS = -1;
+
     /** Records without a key are not reserved: they replace nothing, and a partition's one intake keeps each producer's order. */
     static long hashOf(long partition, ChangeFormat change) {
         return HASH.hash(change.array(), change.keyOffset(), change.keyLength(), partition) >>> (Long.SIZE - HASH_BITS);

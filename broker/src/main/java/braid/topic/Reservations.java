@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Loop;
@@ -30,9 +31,18 @@ import java.util.concurrent.CompletableFuture;
  * <p>Any other write can be given up. A part is sent until it is saved, since the rest of its Kafka batch may be saved
  * already. So once its {@link Reservation} is overdue, it is the other writers of its keys that wait. That ends when the part is
  * saved, or the intake says that it will never come.
+ *
+ * <p>A shard ends only once no part is owed to it. Successors could not inherit reservations: after a merge, only clocks could put those
+ * of two intakes in order.
  */
 final class Reservations {
     private static final long SWEEP_MICROS = 100_000;
+    private static final long DRAIN_STEP_MICROS = 1_000;
+    private static final long DRAIN_MICROS = 200_000;
+
+    /** Longer than the controller pauses before it asks for the end again. */
+    private static final long STAY_CLOSED_MICROS = 1_000_000;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Held {
@@ -57,6 +67,12 @@ final class Reservations {
     private final Map<String, Held> held = new TreeMap<>();
 
     private boolean isSweepDue;
+    private boolean closed;
+
+    /** No keys are reserved while the shard is being drained, nor until this time. */
+    private long refusesUntil = Long.MIN_VALUE;
+
+    private int drains;
 
     Reservations(NodeContext context, Shard shard) {
         this.context = context;
@@ -67,7 +83,7 @@ final class Reservations {
     }
 
     void close() {
-        held.clear();
+        closed = true; held.clear();
     }
 
     void onRegisters(List<Register> changed) {
@@ -82,6 +98,9 @@ final class Reservations {
 
     /** Commits a reservation. One without keys only shows that the shard has a majority. */
     CompletableFuture<Long> add(Reservation wanted) {
+        if (wanted.keys().length > 0 && (shard.span().hasEnded() || drains > 0 || loop.nowMicros() < refusesUntil)) {
+            throw shard.span().moved();
+        }
         List<Put> puts = new ArrayList<>();
         for (Held each : held.values()) {
             if (isSpent(each)) {
@@ -95,7 +114,45 @@ final class Reservations {
             return shard.closeForRecord();
         }
         puts.add(wanted.toPut());
-        return shard.update(puts, RegisterRoom.Limit.RESERVE);
+        return shard.update(puts, RegisterRoom.Limit.RESERVE).thenApply(stamp -> {
+            shard.span().requireReaching(stamp);
+            return stamp;
+        });
+    }
+
+    /** Refuses new reservations, and completes once no part is owed for an earlier one. Otherwise it soon fails with a retry hint. */
+    CompletableFuture<?> drain() {
+        drains++;
+        long deadline = loop.nowMicros() + DRAIN_MICROS;
+        CompletableFuture<Void> drained = new CompletableFuture<>();
+        // The first waits for the parts that a cold start fetches, and the second for the reservations that are still being committed.
+        Futures.whenDone(loop, shard.close(Stamps.NONE).thenCompose(ready -> shard.closeForRecord()), present -> awaitParts(drained, deadline), drained::completeExceptionally);
+        return drained.whenComplete((done, failure) -> {
+            drains--;
+            refusesUntil = loop.nowMicros() + STAY_CLOSED_MICROS;
+        });
+    }
+
+    /** Throws if a part is overdue, which would hold up the shard's end. */
+    void requirePunctual() {
+        for (Held each : held.values()) {
+            if (isOverdue(each) && !isSpent(each)) {
+                throw mustWait(each);
+            }
+        }
+    }
+
+    private void awaitParts(CompletableFuture<Void> drained, long deadline) {
+        Held owed = held.values().stream().filter(each -> !isSpent(each)).findFirst().orElse(null);
+        if (closed) {
+            drained.completeExceptionally(new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.", 10));
+        } else if (owed == null) {
+            drained.complete(null);
+        } else if (loop.nowMicros() > deadline) {
+            drained.completeExceptionally(mustWait(owed));
+        } else {
+            loop.schedule(DRAIN_STEP_MICROS, () -> awaitParts(drained, deadline));
+        }
     }
 
     /** Returns whether a batch must wait for an older part. */

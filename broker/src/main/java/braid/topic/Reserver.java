@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.model.ErrorCode;
+import braid.model.Owners;
 import braid.link.Futures;
 import braid.model.ChangeFormat;
 import braid.model.PartitionIds;
@@ -21,7 +23,11 @@ import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Gets each shard's {@link Reservation} for an intake's next round. A shard that does not answer is asked until it does. */
+/**
+ * Gets each shard's {@link Reservation} for an intake's next round. A shard that does not answer is asked until it does.
+ *
+ * <p>A shard that is about to end refuses. The plan is then given up, since that shard may be waiting for its other reservations to go.
+ */
 final class Reserver {
     private static final long PAUSE_MICROS = 20_000;
     private static final int MOST_DOUBLINGS = 4;
@@ -29,14 +35,14 @@ final class Reserver {
 
     /** A round that is yet to be made. */
     final class Plan {
-        final long number;
+        final long number; final Owners owners;
         final long id = context.loop().random().nextLong();
         private final Set<ProducerBatch> batches = Collections.newSetFromMap(new IdentityHashMap<>());
         private final Map<Integer, LongStream.Builder> keys = new TreeMap<>();
         private final Map<Integer, Reservation> unconfirmed = new TreeMap<>();
         private final Map<Integer, Reservation> confirmed = new TreeMap<>();
 
-        Plan(long number) {
+        Plan(long number, Owners owners) { this.owners = owners;
             this.number = number;
         }
 
@@ -47,10 +53,8 @@ final class Reserver {
                 change.read(in);
                 int partition = table.partitionOf(change);
                 LongStream.Builder ofShard =
-                        keys.computeIfAbsent(table.foundingShardOf(partition), shard -> LongStream.builder());
-                if (change.hasKey()) {
-                    ofShard.add(Reservation.hashOf(PartitionIds.of(table.id(), partition), change));
-                }
+                        keys.computeIfAbsent(owners.shardOf(table, partition), shard -> LongStream.builder());
+                ofShard.add(change.hasKey() ? Reservation.hashOf(PartitionIds.of(table.id(), partition), change) : Reservation.KEYLESS);
             }
         }
 
@@ -71,7 +75,7 @@ final class Reserver {
     private final NodeContext context;
     private final int intake;
     private final long patienceMicros;
-    private final IntConsumer onAnswer;
+    private final IntConsumer onAnswer; private final Runnable onMove;
 
     /** Since when each shard has owed an answer. */
     private final Map<Integer, Long> owing = new TreeMap<>();
@@ -79,10 +83,13 @@ final class Reserver {
     /** How often the patience with a shard has been doubled, so that slow disks cannot keep all its batches out. */
     private final Map<Integer, Integer> doublings = new TreeMap<>();
 
+    /** Since when each shard has said that it is ending. */
+    private final Map<Integer, Long> ending = new TreeMap<>();
+
     private @Nullable Plan plan;
     private boolean closed;
 
-    Reserver(NodeContext context, int intake, long patienceMicros, IntConsumer onAnswer) {
+    Reserver(NodeContext context, int intake, long patienceMicros, IntConsumer onAnswer, Runnable onMove) { this.onMove = onMove;
         this.context = context;
         this.intake = intake;
         this.patienceMicros = patienceMicros;
@@ -96,8 +103,7 @@ final class Reserver {
 
     /** The intake's own shard is always asked, so that a leader which has lost its majority leaves no keys reserved. */
     void begin(Plan next) {
-        plan = next;
-        if (!next.keys.isEmpty()) {
+        plan = next; ending.keySet().retainAll(next.owners.shards()); if (!next.keys.isEmpty()) {
             next.keys.putIfAbsent(intake, LongStream.builder());
         }
         next.keys.forEach((shard, keys) -> next.unconfirmed.put(
@@ -147,14 +153,38 @@ final class Reserver {
                 context.loop(),
                 context.leaders().call(new Reserve(shard, sent)),
                 stamped -> onReserved(shard, sent, context.loop().nowMicros() - since),
-                refusal -> context.loop().schedule(PAUSE_MICROS, () -> ask(shard)));
+                refusal -> {
+                    if (refusal.code() == ErrorCode.MOVED || hasLeft(shard)) {
+                        onEnding(shard, sent);
+                    } else {
+                        context.loop().schedule(PAUSE_MICROS, () -> ask(shard));
+                    }
+                });
+    }
+
+    private boolean hasLeft(int shard) {
+        return shard != intake && context.catalog().foundingShards() > 0 && !context.catalog().shardMap().isOpen(shard);
+    }
+
+    /** A move that takes long must not hold up the batches for other shards. The plan then goes on, and lacks this shard. */
+    private void onEnding(int shard, Reservation sent) {
+        owing.remove(shard);
+        long since = ending.computeIfAbsent(shard, first -> context.loop().nowMicros());
+        if (closed) {
+            return;
+        }
+        if (plan != null && plan.id != sent.id() && plan.unconfirmed.containsKey(shard)) {
+            ask(shard);
+        } else if (plan != null && plan.unconfirmed.remove(shard) != null && context.loop().nowMicros() - since < patienceMicros) {
+            onMove.run();
+        }
+        onAnswer.accept(shard);
     }
 
     private void onReserved(int shard, Reservation sent, long tookMicros) {
         int step = tookMicros >= patienceWith(shard) ? 1 : tookMicros < patienceMicros / 2 ? -MOST_DOUBLINGS : 0;
         doublings.put(shard, Math.max(0, Math.min(MOST_DOUBLINGS, doublings.getOrDefault(shard, 0) + step)));
-        owing.remove(shard);
-        if (plan != null && plan.id == sent.id()) {
+        owing.remove(shard); if (sent.keys().length > 0) { ending.remove(shard); } if (plan != null && plan.id == sent.id()) {
             plan.unconfirmed.remove(shard);
             plan.confirmed.put(shard, sent);
         } else {

@@ -32,7 +32,13 @@ record ReusedSequences(long[] entries) {
                 .toArray());
     }
 
-    boolean includes(int checksum) {
+    ReusedSequences earlierBy(long micros) {
+        return new ReusedSequences(Arrays.stream(entries)
+                .map(entry -> entry - ((micros / SECOND_MICROS) << 32))
+                .toArray());
+    }
+
+boolean includes(int checksum) {
         return Arrays.stream(entries).anyMatch(entry -> (int) entry == checksum);
     }
 

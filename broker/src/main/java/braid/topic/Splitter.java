@@ -1,5 +1,7 @@
 package braid.topic;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import braid.model.Owners;
 import braid.catalog.Catalog;
 import braid.catalog.DroppedTables;
 import braid.model.BraidException;
@@ -33,7 +35,7 @@ final class Splitter {
     private final long leastLastPart;
     private final IntToLongFunction acknowledged;
     private final ChangeFormat change = new ChangeFormat();
-    private final @Nullable ByteWriter[] open;
+    private final Owners owners; private final Int2ObjectHashMap<ByteWriter> open = new Int2ObjectHashMap<>();
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Origin> origins = new ArrayList<>();
@@ -41,10 +43,10 @@ final class Splitter {
     private long weight;
 
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
-    Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
-        this.open = new ByteWriter[catalog.foundingShards()];
+    Splitter(Catalog catalog, Owners owners, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
+        this.owners = owners;
         // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
-        this.partBytes = (int) (bytes / Math.max(1, open.length) * 3 / 2);
+        this.partBytes = (int) (bytes / Math.max(1, owners.shards().size()) * 3 / 2);
         this.catalog = catalog;
         this.session = session;
         this.lastNumber = lastNumber;
@@ -53,10 +55,10 @@ final class Splitter {
     }
 
     /** Returns a batch's shards. Throws unless each will take its part, for a committed round can only be finished. */
-    static BitSet shardsOf(ProducerBatch batch, Catalog catalog) {
+    static BitSet shardsOf(ProducerBatch batch, Catalog catalog, Owners owners) {
         Table table = tableOf(batch, catalog);
         BitSet shards = new BitSet();
-        check(batch, table, partition -> shards.set(table.foundingShardOf(partition)));
+        check(batch, table, partition -> shards.set(owners.shardOf(table, partition)));
         return shards;
     }
 
@@ -94,12 +96,12 @@ final class Splitter {
             change.read(in);
             int length = in.position() - start;
             int partition = table.partitionOf(change);
-            int shard = table.foundingShardOf(partition);
-            ByteWriter out = open[shard];
+            int shard = owners.shardOf(table, partition);
+            ByteWriter out = open.get(shard);
             if (out == null || out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
                 end(shard);
                 out = new ByteWriter(partBytes + PARTITION_ID_BYTES + length);
-                open[shard] = out;
+                open.put(shard, out);
             }
             out.writeVarint(PartitionIds.of(table.id(), partition));
             out.writeRaw(in.array(), start, length);
@@ -118,12 +120,12 @@ final class Splitter {
     List<Batch> finish() {
         Invariants.check(lastNumber < leastLastPart, "A round has too many parts", lastNumber, leastLastPart);
         lastNumber = leastLastPart - 1;
-        IntStream.range(0, open.length).forEach(this::end);
+        open.keySet().stream().sorted().forEach(this::end);
         return batches;
     }
 
     private void end(int shard) {
-        ByteWriter changes = open[shard];
+        ByteWriter changes = open.get(shard);
         if (changes != null) {
             // The session is permanent, so no shard can have forgotten it since any stamp.
             batches.add(new Batch(

@@ -49,27 +49,33 @@ final class StampBarriers {
 
     private CompletableFuture<StampBarrier> drawNow() {
         context.leaders().requireRoom();
-        return Futures.all(closeAll(Stamps.NONE)).thenCompose(stamps -> {
+        return context.leaders().acrossMoves(map -> drawIn(map.now().shards()));
+    }
+
+    private CompletableFuture<StampBarrier> drawIn(List<Integer> shards) {
+        return Futures.all(closeAll(shards, Stamps.NONE)).thenCompose(stamps -> {
             long highest = stamps.stream().mapToLong(Long::longValue).max().orElse(Stamps.NONE);
             if (highest == Stamps.NONE) {
                 return Futures.refused(ErrorCode.UNAVAILABLE, "No shard has answered.");
             }
             long millis = Stamps.toMillis(highest) + 1;
-            List<CompletableFuture<Long>> closed = closeAll(Stamps.ofMillis(millis));
+            List<CompletableFuture<Long>> closed = closeAll(shards, Stamps.ofMillis(millis));
             return Futures.all(IntStream.range(0, stamps.size())
-                            .mapToObj(shard ->
-                                    stamps.get(shard) == Stamps.NONE ? completedFuture(Stamps.NONE) : closed.get(shard))
+                            .mapToObj(i -> stamps.get(i) == Stamps.NONE ? completedFuture(Stamps.NONE) : closed.get(i))
                             .toList())
                     .thenCombine(
-                            askSurvivors(stamps),
-                            (answers, reached) -> new StampBarrier(millis, silentAmong(answers), reached));
+                            askSurvivors(silentAmong(shards, stamps)),
+                            (answers, reached) -> new StampBarrier(
+                                    millis,
+                                    silentAmong(shards, answers)
+                                            .mapToLong(StampBarrier::bitOf)
+                                            .reduce(0, (one, other) -> one | other),
+                                    reached));
         });
     }
 
-    private CompletableFuture<List<Reached>> askSurvivors(List<Long> stamps) {
-        return Futures.all(IntStream.range(0, stamps.size())
-                .filter(shard -> stamps.get(shard) == Stamps.NONE)
-                .limit(MAX_REACHED)
+    private CompletableFuture<List<Reached>> askSurvivors(IntStream silent) {
+        return Futures.all(silent.limit(MAX_REACHED)
                 .mapToObj(shard -> ReplicaQueries.askReplicas(
                                 context, new PeekShard(shard, PartitionSet.NONE, List.of()))
                         .thenApply(best ->
@@ -77,21 +83,23 @@ final class StampBarriers {
                 .toList());
     }
 
-    private static long silentAmong(List<Long> stamps) {
+    private static IntStream silentAmong(List<Integer> shards, List<Long> stamps) {
         return IntStream.range(0, stamps.size())
-                .filter(shard -> stamps.get(shard) == Stamps.NONE)
-                .mapToLong(StampBarrier::bitOf)
-                .reduce(0, (one, other) -> one | other);
+                .filter(i -> stamps.get(i) == Stamps.NONE)
+                .map(shards::get);
     }
 
-    /** Returns each shard's stamp, or none if it is silent. */
-    private List<CompletableFuture<Long>> closeAll(long stamp) {
-        return IntStream.range(0, context.catalog().foundingShards())
-                .mapToObj(shard -> Futures.within(
-                        context.loop(),
-                        PATIENCE_MICROS,
-                        context.leaders().call(new Close(shard, stamp)).thenApply(Stamped::stamp),
-                        Stamps.NONE))
+    /** Returns each shard's stamp, or none if it is silent. One that has ended is not silent, since others take its writes. */
+    private List<CompletableFuture<Long>> closeAll(List<Integer> shards, long stamp) {
+        return shards.stream()
+                .map(shard -> {
+                    CompletableFuture<Long> closed =
+                            context.leaders().call(new Close(shard, stamp)).thenApply(Stamped::stamp);
+                    return Futures.within(context.loop(), PATIENCE_MICROS, closed, Stamps.NONE)
+                            .thenCompose(found -> closed.isDone() ? closed : completedFuture(found))
+                            .exceptionallyCompose(error ->
+                                    Futures.isRefusal(error, ErrorCode.MOVED) ? closed : completedFuture(Stamps.NONE));
+                })
                 .toList();
     }
 }

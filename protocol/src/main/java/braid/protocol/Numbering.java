@@ -14,31 +14,60 @@ import java.util.List;
  * of a new era, far above. An offset of an old era beyond what was kept thus names nothing, and is refused wherever its
  * reader stored it. A feed with the name of a dropped one begins far above it too. Offset 0 is every feed's beginning.
  *
+ * <p>A shard that loses changes after it has ended leaves a {@link Gap}, since its successors still count those. Offsets follow the
+ * counts, and skip it. Positions stay dense: those before a gap are raised by its size, so none changes when retention passes it.
+ *
  * @param recoveries how many forced recoveries the cluster had had
  * @param first what the first era adds to a position
- * @param eras the position at which each later era begins
+ * @param eras the count at which each later era begins
  * @param bases what each of those adds. The recoveries of one command share theirs.
  */
-public record Numbering(int recoveries, long first, List<Long> eras, List<Long> bases) {
+public record Numbering(int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps) {
+    /** The counts from one up to another, which no change has. */
+    public record Gap(long from, long to) {}
+
     /** A client that counts back from the end lands this near an era's beginning, where no lost change can be. */
     private static final long COUNTED_BACK = LEAST_JUMP / 10_000;
 
+    public Numbering(int recoveries, long first, List<Long> eras, List<Long> bases) {
+        this(recoveries, first, eras, bases, List.of());
+    }
+
+    /** Returns the position after so many changes, of which the gaps' are lost. */
+    public static long positionAt(long count, List<Gap> gaps) {
+        long position = count;
+        for (Gap gap : gaps) {
+            position += Math.max(0, gap.to - Math.max(gap.from, count));
+        }
+        return position;
+    }
+
+    /** Returns the count before the change that follows a position. */
+    public static long countAt(long position, List<Gap> gaps) {
+        long count = position;
+        for (int i = gaps.size() - 1; i >= 0 && count < gaps.get(i).to; i--) {
+            count -= gaps.get(i).to - gaps.get(i).from;
+        }
+        return count;
+    }
+
     public static Numbering of(Offset answer) {
-        return new Numbering(answer.recoveries(), answer.first(), answer.eras(), answer.bases());
+        return new Numbering(answer.recoveries(), answer.first(), answer.eras(), answer.bases(), answer.gaps());
     }
 
     /** Returns the offset of the change that follows a position. */
     public long offsetAfter(long position) {
+        long count = countAt(position, gaps);
         int era = eras.size();
-        while (era > 0 && eras.get(era - 1) > position) {
+        while (era > 0 && eras.get(era - 1) > count) {
             era--;
         }
-        return baseOf(era) + position;
+        return baseOf(era) + count;
     }
 
     /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
     public long offsetAt(long position) {
-        return position == 0 ? 0 : offsetAfter(position - 1) + 1;
+        return position <= positionAt(0, gaps) ? 0 : offsetAfter(position - 1) + 1;
     }
 
     /** Returns the position of an offset, which is far beyond the end if its era is unknown. Throws if it is unsafe. */
@@ -56,10 +85,10 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
             }
             long position = named - baseOf(era);
             if (position > kept) {
-                throw unsafe(offset, kept);
+                throw unsafe(offset, kept == Offset.NONE ? kept : positionAt(kept, gaps));
             }
             if (position >= Math.max(0, start - COUNTED_BACK) && start <= kept) {
-                return Math.max(position, start);
+                return positionAt(Math.max(position, start), gaps);
             }
             kept = Math.min(kept, start);
             start = Long.MAX_VALUE;
@@ -81,9 +110,9 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
                         .formatted(offset, offsetAt(end));
     }
 
-    /** A record batch cannot span the gap before an era. */
+    /** A record batch cannot span the jump before an era, nor a gap. */
     public boolean beginsEra(long position) {
-        return !eras.isEmpty() && eras.contains(position);
+        return !(eras.isEmpty() && gaps.isEmpty()) && offsetAfter(position) != offsetAfter(position - 1) + 1;
     }
 
     private long baseOf(int era) {

@@ -1,5 +1,10 @@
 package braid.http;
 
+import java.util.Set;
+import braid.server.Parts.Part;
+import braid.protocol.WriteProtocol.Ack;
+import braid.model.ShardRange;
+import braid.model.ShardMap;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -53,10 +58,10 @@ final class WriteRoutes {
     private record NewWriter(String writer) {}
 
     private final Site site;
-    private final WriterHistories histories;
+    private final WriterHistories histories; private final EarlierRequests earlier;
 
     WriteRoutes(Site site) {
-        this.site = site;
+        this.site = site; this.earlier = new EarlierRequests(site.context);
         this.histories = new WriterHistories(site.loop);
     }
 
@@ -171,8 +176,7 @@ final class WriteRoutes {
                         found -> {
                             requireTable(found.feed());
                             known.put(exchange.name(), found.feed().identity());
-                            return new BodyWrite(site.context, found.feed(), changes)
-                                    .save((part, index) -> sessions.save(errand, part));
+                            return new BodyWrite(site.context, found.feed(), changes, (part, index) -> sessions.save(errand, part)).save();
                         },
                         site.loop);
     }
@@ -191,30 +195,20 @@ final class WriteRoutes {
                             if (described.feed().identity() != writer.table()) {
                                 throw Exchange.invalid("The writer was made for another table. Make one for each.");
                             }
-                            BodyWrite write = new BodyWrite(site.context, described.feed(), changes);
                             return histories
                                     .recoveriesKnownTo(writer, described, exchange.client())
                                     .thenComposeAsync(
-                                            recoveries -> saveOnce(
-                                                    exchange,
-                                                    errand,
-                                                    sender,
-                                                    patienceMicros,
-                                                    write,
-                                                    writer,
-                                                    number,
-                                                    recoveries),
+                                            recoveries -> new BodyWrite(site.context, described.feed(), changes, numbered(exchange, errand, sender, patienceMicros, writer, number, recoveries)).save(),
                                             site.loop);
                         },
                         site.loop);
     }
 
-    private CompletableFuture<BodyWrite.Outcome> saveOnce(
+    private BodyWrite.Sender numbered(
             Exchange exchange,
             WriteScope errand,
             BatchSender sender,
             long patienceMicros,
-            BodyWrite write,
             WriterId writer,
             int number,
             int recoveries) {
@@ -222,21 +216,35 @@ final class WriteRoutes {
         IntFunction<Numbers> numbers =
                 index -> new Numbers(writer.session(), writer.since(), first + index, first - 1, recoveries);
         long deadline = site.loop.nowMicros() + patienceMicros;
-        return write.check((part, index) -> check(exchange, part.toCheck(numbers.apply(index)), patienceMicros))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
-                        failure,
-                        number - 1,
+        return new BodyWrite.Sender() {
+            @Override
+            public CompletableFuture<?> admit(Set<Integer> shards, ShardMap map) {
+                return site.loop.nowMicros() > deadline
+                        ? Futures.refused(ErrorCode.TIMED_OUT, "Some partitions are still on their way to another shard.")
+                        : histories.requireEarlierWrites(writer, shards, map, exchange.client());
+            }
+
+            @Override
+            public CompletableFuture<Boolean> mayPrecede(ShardRange shard, ShardMap map) {
+                return earlier.mayInclude(writer, first, shard, map);
+            }
+
+            @Override
+            public CompletableFuture<Void> check(Part part, int index) {
+                return WriteRoutes.check(exchange, part.toCheck(numbers.apply(index)), patienceMicros)
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(failure, number - 1,
                         "This attempt saved nothing, but changes of an earlier one may be saved.")))
-                .thenComposeAsync(
-                        checked -> write.save((part, index) -> sender.save(
-                                        errand,
-                                        part,
-                                        numbers.apply(index)
-                                                .following(writer.reached().get(part.shard())),
-                                        deadline - site.loop.nowMicros())
-                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
-                                        failure, number - 1, "Some of this request's changes may be saved.")))),
-                        site.loop);
+                        .thenRunAsync(() -> {}, site.loop);
+            }
+
+            @Override
+            public CompletableFuture<Ack> save(Part part, int index) {
+                Numbers place = numbers.apply(index).following(writer.reached().get(part.shard()));
+                return sender.save(errand, part, place, deadline - site.loop.nowMicros())
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
+                                        failure, number - 1, "Some of this request's changes may be saved.")));
+            }
+        };
     }
 
     /** Ends with the client's wait, and so lets go of the request's changes. The call may go on, and must not hold them. */

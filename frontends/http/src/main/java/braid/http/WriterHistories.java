@@ -1,5 +1,11 @@
 package braid.http;
 
+import java.util.List;
+import java.util.Set;
+import braid.protocol.WriteProtocol.CheckSaved;
+import braid.model.ShardRange;
+import braid.model.ShardMap;
+import braid.model.LogPoint;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
@@ -27,6 +33,9 @@ final class WriterHistories {
     /** Whether each witness is lost. A rollback of whole disks restarts the node, so an answer stays true. */
     private final Map<Cursor, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
 
+    /** Whether each point in a shard that takes no changes is kept. The successors judge the losses that are on record. */
+    private final Map<CheckSaved, CompletableFuture<Boolean>> keptPoints = new LinkedHashMap<>();
+
     WriterHistories(Loop loop) {
         this.loop = loop;
     }
@@ -47,6 +56,37 @@ final class WriterHistories {
                         "This writer began in a history that a restore or a forced recovery has given up, so its writes may be lost.");
             }
             return known;
+        });
+    }
+
+    /** Fails if a writer has lost writes that these open shards cannot judge: in the shards before them, or in some that are gone. */
+    CompletableFuture<?> requireEarlierWrites(WriterId writer, Set<Integer> shards, ShardMap map, BraidClient client) {
+        List<ShardRange> unwritten = shards.stream().filter(shard -> !writer.reached().containsKey(shard)).map(map::range).toList();
+        return Futures.all(writer.reached().entrySet().stream()
+                .filter(point -> {
+                    ShardRange left = map.range(point.getKey());
+                    return left == null || (!left.isOpen() && unwritten.stream().anyMatch(next -> next.overlaps(left.from(), left.to())));
+                })
+                .map(point -> requireKept(new CheckSaved(point.getKey(), point.getValue(), null), client))
+                .toList());
+    }
+
+    private CompletableFuture<Void> requireKept(CheckSaved check, BraidClient client) {
+        CompletableFuture<Boolean> answer = keptPoints.get(check);
+        if (answer == null || answer.isCompletedExceptionally()) {
+            answer = client.call(check).thenApplyAsync(found -> found.kept().equals(check.point()), loop);
+            keptPoints.put(check, answer);
+            if (keptPoints.size() > MOST_REMEMBERED) {
+                keptPoints.remove(keptPoints.keySet().iterator().next());
+            }
+        }
+        return answer.thenAccept(isKept -> {
+            if (!isKept) {
+                throw new BraidException(
+                        ErrorCode.WRITER_FORGOTTEN,
+                        "Shard %d was restored or recovered by force, and may have lost writes that it had acknowledged to this writer."
+                                .formatted(check.shard()));
+            }
         });
     }
 

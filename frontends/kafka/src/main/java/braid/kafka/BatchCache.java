@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.model.ShardMap;
+import braid.protocol.Numbering.Gap;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
@@ -27,7 +29,7 @@ final class BatchCache {
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
     /** After a forced recovery, nothing that was read before it is given to a new claim. */
-    private record Key(int feed, int stream, int recoveries) {}
+    private record Key(int feed, int stream, int recoveries, List<Gap> gaps) {}
 
     private record TopicKey(int feed, int recoveries) {}
 
@@ -45,7 +47,8 @@ final class BatchCache {
 
     private final MemoryBudget budget;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
-    private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
+    private final Set<Key> withGaps = new LinkedHashSet<>();
+private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
 
     /** The fillers beyond each partition's first, in the order of opening. */
@@ -64,19 +67,20 @@ final class BatchCache {
     }
 
     Partition partition(Claim claim) {
-        Key key = new Key(claim.feed().id(), claim.stream(), claim.numbering().recoveries());
+        Key key = new Key(claim.feed().id(), claim.stream(), claim.numbering().recoveries(), claim.numbering().gaps());
         Partition partition = partitions.computeIfAbsent(key, absent -> new Partition(this, claim));
-        partition.onEnd(claim.end());
+        if (!key.gaps.isEmpty()) { withGaps.add(key); }
+ partition.onEnd(claim.end());
         return partition;
     }
 
-    /** Returns the counts of a partition's shards, which it shares with the rest of its topic. */
-    List<ShardEnds> shardsOf(Partition partition) {
+    /** Returns the counts of a partition's open shards, which it shares with the rest of its topic. */
+    List<ShardEnds> shardsOf(Partition partition, ShardMap map) {
         Feed feed = partition.feed;
         int recoveries = partition.numbering.recoveries();
         Map<Integer, ShardEnds> byShard =
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
-        return feed.partitionsOf(partition.stream, feed.layouts().get(0), SlotShards.FOUNDING).keySet().stream()
+        return feed.partitionsOf(partition.stream, feed.layouts().get(0), map.now()).keySet().stream()
                 .map(shard ->
                         byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
                 .toList();
@@ -84,8 +88,10 @@ final class BatchCache {
 
     /** Tells a partition, if it is in use, that one of its shards has a new count. */
     void onCounted(int feed, int stream, int recoveries) {
-        Partition partition = partitions.get(new Key(feed, stream, recoveries));
-        if (partition != null) {
+        onCounted(new Key(feed, stream, recoveries, List.of()));
+    for (Key key : withGaps) { if (key.feed == feed && key.stream == stream && key.recoveries == recoveries) { onCounted(key); } } }
+
+    private void onCounted(Key key) { Partition partition = partitions.get(key); if (partition != null) {
             partition.endChecks.onCounted();
         }
     }
@@ -143,7 +149,7 @@ final class BatchCache {
         turnedAway.clear();
         readAheads.sweep();
         shrink();
-        partitions.values().removeIf(partition -> !partition.sweep());
+        partitions.values().removeIf(partition -> !partition.sweep()); withGaps.retainAll(partitions.keySet());
         ends.keySet()
                 .retainAll(partitions.keySet().stream()
                         .map(key -> new TopicKey(key.feed, key.recoveries))

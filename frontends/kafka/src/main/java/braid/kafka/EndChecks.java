@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -11,7 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Confirms where a partition ends, from the {@link ShardEnds} of each of its shards. It sends nothing of its own. */
 final class EndChecks {
     private final Partition partition;
-    private @Nullable List<ShardEnds> shards;
+    private List<ShardEnds> shards = List.of();
+
+    /** That by which the shards were found. */
+    private ShardMap map = ShardMap.NONE;
+
+    /** Whether shards that have ended still keep some of the partition's history. They are asked for no ends, and so report no trims. */
+    private boolean hasEndedShards;
 
     /** Fetches share one wait for the same questions, so that a shard that does not answer collects none. */
     private List<CompletableFuture<Void>> awaited = List.of();
@@ -92,12 +100,11 @@ final class EndChecks {
     }
 
     boolean hasOneShard() {
-        return shards().size() == 1;
+        return shards().size() == 1 && !hasEndedShards;
     }
 
-    /** Returns a number that changes when one of the shards reports a trim. */
-    long trimMark() {
-        return shards().stream().mapToLong(ShardEnds::trimmedThrough).sum();
+    /** Returns a number that changes when one of the shards may have trimmed. */
+    long trimMark() { return shards().stream().mapToLong(ShardEnds::trimmedThrough).sum() + (hasEndedShards ? partition.cache.loop.nowMicros() : 0);
     }
 
     /** Raises the partition's end to what its shards have counted. */
@@ -108,12 +115,14 @@ final class EndChecks {
     }
 
     private List<ShardEnds> shards() {
-        List<ShardEnds> known = shards;
-        if (known == null) {
-            known = partition.cache.shardsOf(partition);
-            shards = known;
+ShardMap present = partition.cache.broker.context.shardMap();
+        if (!present.equals(map)) {
+            map = present;
+            shards = partition.cache.shardsOf(partition, present);
+            Feed feed = partition.feed;
+            hasEndedShards = feed.partitionsOf(partition.stream, feed.layouts().get(0), present).size() > shards.size();
             onCounted();
         }
-        return known;
+        return shards;
     }
 }

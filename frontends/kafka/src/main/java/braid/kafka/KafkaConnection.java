@@ -143,7 +143,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     KafkaConnection(Broker broker, Channel channel, String host, Login login) {
         this.errand = new WriteScope(broker.context);
-        this.writes = new WriteQueue(broker.loop, errand);
+        this.writes = new WriteQueue(broker.context, errand);
         this.handover = new ProducerHandover(broker.context);
         this.departure = new Departure(broker.context);
         this.login = login;

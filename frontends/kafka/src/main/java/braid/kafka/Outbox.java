@@ -1,5 +1,9 @@
 package braid.kafka;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import braid.model.ShardRange;
+import braid.model.ShardMap;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -51,19 +55,13 @@ final class Outbox {
 
     /** The intake of a section, or for pinned tables that of a shard. */
     record IntakeId(int number, boolean pinned) {
-        static IntakeId of(Feed feed, int partition) {
-            Table table = feed.tables().get(0);
-            return table.pinned()
-                    ? new IntakeId(table.foundingShardOf(partition), true)
-                    : new IntakeId(feed.homes().get(partition) / KafkaProtocol.sectionSize(feed.shards()), false);
-        }
-
         int shardAmong(int shards) {
             return pinned ? number : number * KafkaProtocol.sectionSize(shards);
         }
     }
 
-    private record Entry(WriteScope errand, ProducerBatch batch, CompletableFuture<Long> result) {}
+    /** The slot is that of the partition, if its table is pinned. */
+ private record Entry(WriteScope errand, long slot, ProducerBatch batch, CompletableFuture<Long> result) {}
 
     private static final class Load {
         final List<Entry> entries = new ArrayList<>();
@@ -87,7 +85,7 @@ final class Outbox {
         /** Until when a request that has failed still counts as owed. */
         long owedUntil = Long.MIN_VALUE;
 
-        boolean isWatched;
+        boolean isWatched; boolean awaitsSuccessors;
 
         ToIntake(Loop loop) {
             this.deadlines = new Deadlines(loop);
@@ -98,7 +96,13 @@ final class Outbox {
     private final Loop loop;
     private final BraidClient client;
     private final Map<IntakeId, ToIntake> queues = new LinkedHashMap<>();
-    private long unsavedBytes;
+    
+    /** The shards that have ended and still have a queue, oldest first. */
+    private final List<ShardRange> ended = new ArrayList<>();
+
+    private ShardMap shards = ShardMap.NONE;
+
+private long unsavedBytes;
     private boolean pausing;
 
     Outbox(FrontendContext context, BraidClient client) {
@@ -107,21 +111,89 @@ final class Outbox {
         this.client = client;
     }
 
+    /** Returns the intake at which a partition's next batch must queue. */
+    IntakeId intakeOf(Feed feed, int partition) {
+        Table table = feed.tables().get(0);
+        return table.pinned()
+                ? pinnedIntakeOf(table.slotOf(partition))
+                : new IntakeId(feed.homes().get(partition) / KafkaProtocol.sectionSize(feed.shards()), false);
+    }
+
     /** Returns the batch's offset, or {@link Outcome#NO_OFFSET}. */
-    CompletableFuture<Long> add(WriteScope errand, IntakeId intake, ProducerBatch batch) {
+    CompletableFuture<Long> add(WriteScope errand, Feed feed, ProducerBatch batch) {
+        Table table = feed.tables().get(0);
+        Entry entry =
+                new Entry(errand, table.pinned() ? table.slotOf(batch.stream()) : 0, batch, new CompletableFuture<>());
+        enqueue(intakeOf(feed, batch.stream()), entry);
+        unsavedBytes += batch.weight();
+        return entry.result;
+    }
+
+    private void enqueue(IntakeId intake, Entry entry) {
         ArrayDeque<Load> unsent = queues.computeIfAbsent(intake, key -> new ToIntake(loop)).unsent;
         if (unsent.isEmpty()) {
             loop.execute(this::flush);
         }
-        if (unsent.isEmpty() || unsent.getLast().bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
+        if (unsent.isEmpty() || unsent.getLast().bytes + entry.batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
             unsent.add(new Load());
         }
-        Load load = unsent.getLast();
-        CompletableFuture<Long> result = new CompletableFuture<>();
-        load.entries.add(new Entry(errand, batch, result));
-        load.bytes += batch.weight();
-        unsavedBytes += batch.weight();
-        return result;
+        unsent.getLast().entries.add(entry);
+        unsent.getLast().bytes += entry.batch.weight();
+    }
+
+    /** A batch queues behind those that an ended shard has yet to answer, or it would come out of turn. */
+    private IntakeId pinnedIntakeOf(long slot) {
+        noteMoves();
+        return new IntakeId(
+                ended.stream()
+                        .filter(range -> range.contains(slot))
+                        .findFirst()
+                        .map(ShardRange::shard)
+                        .orElse(shards.now().shardAt(slot)),
+                true);
+    }
+
+    private void noteMoves() {
+        ShardMap before = shards;
+        shards = context.shardMap();
+        if (!before.equals(shards)) {
+            queues.keySet().stream()
+                    .filter(intake -> intake.pinned && before.isOpen(intake.number) && !shards.isOpen(intake.number))
+                    .forEach(intake -> ended.add(requireNonNull(before.range(intake.number))));
+            loop.execute(this::flush);
+        }
+    }
+
+    /** Passes on what waits for the ended shards that owe no answer. */
+    private void followMoves() {
+        noteMoves();
+        for (ShardRange range : List.copyOf(ended)) {
+            IntakeId intake = new IntakeId(range.shard(), true);
+            ToIntake queue = queues.computeIfAbsent(intake, key -> new ToIntake(loop));
+            if (queue.sent.isEmpty()) {
+                ended.remove(range);
+                queues.remove(intake);
+                Stream.concat(queue.late.values().stream(), queue.unsent.stream())
+                        .flatMap(load -> load.entries.stream())
+                        .forEach(entry -> enqueue(pinnedIntakeOf(entry.slot), entry));
+            }
+        }
+    }
+
+    private void onMoved(IntakeId intake, ToIntake queue, long place, Load load) {
+        queue.late.put(place, load);
+        queue.awaitsSuccessors = true;
+        queue.owingSince = loop.nowMicros();
+        queue.owedUntil = Long.MIN_VALUE;
+        load.entries.forEach(entry -> entry.errand.onAnswered());
+        Futures.whenDone(
+                loop,
+                context.shardsAfter(intake.number),
+                map -> {
+                    queue.awaitsSuccessors = false;
+                    flush();
+                },
+                loop::fail);
     }
 
     /** Returns whether each producer should wait for its answers before more is taken from it. */
@@ -129,13 +201,13 @@ final class Outbox {
         return unsavedBytes > CROWDED_BYTES;
     }
 
-    private void flush() {
+    private void flush() { followMoves();
         queues.forEach((intake, queue) -> {
             if (queue.sent.isEmpty()) {
                 queue.late.descendingMap().values().forEach(queue.unsent::addFirst);
                 queue.late.clear();
             }
-            while (!pausing
+            while (!pausing && !queue.awaitsSuccessors
                     && queue.late.isEmpty()
                     && !queue.unsent.isEmpty()
                     && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
@@ -245,8 +317,8 @@ final class Outbox {
                     }
                     load.entries.forEach(entry -> entry.errand.onAnswered());
                 },
-                refusal -> {
-                    unsavedBytes -= load.bytes;
+                refusal -> { if (refusal.code() == ErrorCode.MOVED) { onMoved(intake, queue, place, load); return; }
+ unsavedBytes -= load.bytes;
                     load.entries.forEach(entry -> entry.result.completeExceptionally(refusal));
                 });
     }

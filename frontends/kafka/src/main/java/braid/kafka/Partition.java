@@ -76,6 +76,9 @@ final class Partition {
     CompletableFuture<Offset> find(Goal goal, long given) {
         return cache.broker.own.offset(feed, stream, goal, given).thenApply(found -> {
             requireRecoveries(found.recoveries());
+            if (!found.gaps().equals(numbering.gaps())) {
+                throw new BraidException(ErrorCode.UNAVAILABLE, "The gaps among the offsets have changed.");
+            }
             return found;
         });
     }

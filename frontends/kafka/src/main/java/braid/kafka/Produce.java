@@ -253,14 +253,13 @@ final class Produce {
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);
         numbered.add(asked);
-        Outbox.IntakeId intake = Outbox.IntakeId.of(table, partition);
+        Outbox.IntakeId intake = call.caller().outbox.intakeOf(table, partition);
         call.connection().departure.onWrite(intake.shardAmong(table.shards()));
         Client client = call.isFromJava() ? Client.JAVA : call.isFromLibrdkafka() ? Client.LIBRDKAFKA : Client.OTHER;
         return call.caller()
                 .outbox
                 .add(
-                        call.connection().errand,
-                        intake,
+                        call.connection().errand, table,
                         new ProducerBatch(
                                 table.id(),
                                 partition,

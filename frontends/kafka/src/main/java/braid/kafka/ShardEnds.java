@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.ErrorCode;
 import braid.link.Futures;
 import braid.model.Stamps;
 import braid.protocol.KafkaChecks.Ends;
@@ -136,6 +137,10 @@ final class ShardEnds {
                     finish(question);
                 },
                 refusal -> {
+                    if (refusal.code() == ErrorCode.MOVED) { // Its partitions then ask the successors.
+                        Futures.whenDone(cache.loop, cache.broker.context.shardsAfter(shard), map -> finish(question), cache.loop::fail);
+                        return;
+                    }
                     isObsolete = !refusal.isRetryable();
                     finish(question);
                 });

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -7,10 +9,13 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Owners;
+import braid.model.ShardMap;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.WriteProtocol.Ack;
 import braid.server.Assurance;
+import braid.server.FrontendContext;
 import braid.server.Parts;
 import braid.server.Parts.Part;
 import braid.server.WriteScope;
@@ -19,17 +24,22 @@ import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Saves in order what a producer that is not idempotent sends on one connection. Such a producer sends a refused batch
  * again, with whatever part of it was taken the first time. So it is made to wait while much is unsaved, and may retry on
  * full disks only if none of its batch was saved. A batch for several shards is begun only if all have room, and if a disk
  * then fills under it, the rest waits for a while. A batch for a pinned table is never divided.
+ *
+ * <p>All that is under way was divided among the same shards. When one of those has ended, the rest is first let finish.
  */
 final class WriteQueue {
     private static final long UNSAVED_BYTES = 8 << 20;
@@ -41,8 +51,12 @@ final class WriteQueue {
      * @param waitsUntil the loop's time until which it is tried again on full disks
      * @param saved completes with its first change's Kafka offset, which has a meaning only in a pinned table
      */
-    private record Piece(Part part, long waitsUntil, CompletableFuture<Long> saved) {}
+    private record Piece(Part part, Assurance assurance, long waitsUntil, CompletableFuture<Long> saved) {}
 
+    /** A piece whose changes are so many of a part's, from the one at an index. */
+    private record Refused(Piece piece, Part part, int first, int count) {}
+
+    private final FrontendContext context;
     private final Loop loop;
     private final WriteScope errand;
     private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
@@ -53,13 +67,23 @@ final class WriteQueue {
     /** And when that batch was begun. */
     private final Map<Integer, Long> begunAt = new HashMap<>();
 
+    /** What ended shards have refused, in order. */
+    private final List<Refused> moved = new ArrayList<>();
+
+    private final Set<Integer> endedShards = new TreeSet<>();
+
+    /** Those that have just got a queue, and have no batch under way yet. */
+    private final ArrayDeque<Integer> idleShards = new ArrayDeque<>();
+
+    private Owners owners = ShardMap.NONE.now();
     private long unsavedBytes;
 
     /** Whether some of the last batch has yet to get its place in the order. */
     private boolean busy;
 
-    WriteQueue(Loop loop, WriteScope errand) {
-        this.loop = loop;
+    WriteQueue(FrontendContext context, WriteScope errand) {
+        this.context = context;
+        this.loop = context.loop();
         this.errand = errand;
     }
 
@@ -74,6 +98,7 @@ final class WriteQueue {
 
     /** Saves changes, after those of all earlier turns. Returns the offset of the first, if the table is pinned. */
     CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros) {
+        owners = following.isEmpty() ? context.shardMap().now() : owners;
         Parts parts = divide(table, changes);
         boolean isDivided =
                 parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
@@ -82,14 +107,19 @@ final class WriteQueue {
         busy = true;
         return caller.rooms
                 .require(table.id(), isDivided ? parts.byShard().keySet() : Set.of())
-                .thenRun(() -> offer(caller, assurance, parts, waitsUntil, writes))
+                .thenRun(() -> {
+                    writes.addAll(offer(assurance, parts, waitsUntil));
+                    sendToIdle(caller);
+                })
                 .whenComplete((done, failure) -> {
                     busy = false;
+                    followMoves(caller);
                     giveTurnsSoon();
                 })
                 .thenCompose(all -> outcomeOf(writes))
                 .thenCompose(saved -> assurance.confirm())
-                .thenCompose(confirmed -> writes.get(0))
+                .thenCompose(confirmed ->
+                        writes.get(0))
                 .exceptionallyCompose(
                         failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
@@ -101,9 +131,15 @@ final class WriteQueue {
         return shards;
     }
 
-    private static Parts divide(Feed feed, Bytes changes) {
+    private Parts partsOf(Feed feed) {
         Table table = feed.tables().get(0);
-        Parts parts = new Parts(feed, table.pinned() ? Limits.PINNED_BATCH_BYTES : Limits.BATCH_BYTES);
+        Owners among = owners; return new Parts(feed, partition -> among.shardOf(table, partition),
+                table.pinned() ? Limits.PINNED_BATCH_BYTES : Limits.BATCH_BYTES);
+    }
+
+    private Parts divide(Feed feed, Bytes changes) {
+        Table table = feed.tables().get(0);
+        Parts parts = partsOf(feed);
         ChangeFormat change = new ChangeFormat();
         for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
             change.read(in);
@@ -114,7 +150,7 @@ final class WriteQueue {
     }
 
     private boolean isFree() {
-        return !busy && unsavedBytes < UNSAVED_BYTES;
+        return !busy && moved.isEmpty() && unsavedBytes < UNSAVED_BYTES;
     }
 
     private void giveTurnsSoon() {
@@ -127,23 +163,76 @@ final class WriteQueue {
         }
     }
 
-    private void offer(
-            Caller caller, Assurance assurance, Parts parts, long waitsUntil, List<CompletableFuture<Long>> writes) {
+    private List<CompletableFuture<Long>> offer(Assurance assurance, Parts parts, long waitsUntil) {
+        List<CompletableFuture<Long>> writes = new ArrayList<>();
         parts.byShard().forEach((shard, inOrder) -> {
-            boolean idle = !following.containsKey(shard);
+            if (!following.containsKey(shard)) {
+                idleShards.add(shard);
+            }
             ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
             for (Part part : inOrder) {
-                queue.add(new Piece(part, waitsUntil, new CompletableFuture<>()));
-                writes.add(queue.getLast().saved.thenApply(offset -> {
-                    assurance.onPartSaved(shard);
-                    return offset;
-                }));
+                queue.add(new Piece(part, assurance, waitsUntil, new CompletableFuture<>()));
+                writes.add(queue.getLast().saved);
                 unsavedBytes += part.bytes();
             }
-            if (idle) {
-                sendNext(caller, shard, queue);
-            }
         });
+        return writes;
+    }
+
+    private void sendToIdle(Caller caller) {
+        while (!idleShards.isEmpty()) {
+            int shard = idleShards.remove();
+            sendNext(caller, shard, requireNonNull(following.get(shard)));
+        }
+    }
+
+    /** Divides anew what ended shards have refused, once nothing else is under way. */
+    private void followMoves(Caller caller) {
+        if (busy || moved.isEmpty() || !endedShards.containsAll(following.keySet())) {
+            return;
+        }
+        int ended = Collections.max(endedShards);
+        endedShards.clear();
+        Futures.whenDone(
+                loop,
+                context.shardsAfter(ended),
+                map -> {
+                    owners = map.now();
+                    following
+                            .values()
+                            .forEach(queue -> queue.forEach(piece -> {
+                                moved.add(new Refused(piece, piece.part, 0, piece.part.count()));
+                                unsavedBytes -= piece.part.bytes();
+                            }));
+                    following.clear();
+                    moved.forEach(this::offerAgain);
+                    moved.clear();
+                    sendToIdle(caller);
+                    giveTurnsSoon();
+                },
+                loop::fail);
+    }
+
+    private void offerAgain(Refused refused) {
+        Piece piece = refused.piece;
+        Parts parts = partsOf(refused.part.table());
+        parts.addFrom(refused.part, refused.first, refused.count);
+        List<CompletableFuture<Long>> writes = offer(piece.assurance, parts, piece.waitsUntil);
+        Futures.whenDone(
+                loop,
+                outcomeOf(writes).thenCompose(saved -> writes.get(0)),
+                piece.saved::complete,
+                piece.saved::completeExceptionally);
+    }
+
+    /** Sets aside the pieces of a refused batch, which begin at {@code starts}. Those behind it stay in their queue. */
+    private void onMoved(Part batch, List<Piece> pieces, List<Integer> starts) {
+        for (int i = 0; i < pieces.size(); i++) {
+            int end = i + 1 < starts.size() ? starts.get(i + 1) : batch.count();
+            moved.add(new Refused(pieces.get(i), batch, starts.get(i), end - starts.get(i)));
+        }
+
+        endedShards.add(batch.shard()); begunAt.remove(batch.shard());
     }
 
     /** Sends as one batch what has gathered for a shard. */
@@ -168,12 +257,18 @@ final class WriteQueue {
                 .whenCompleteAsync(
                         (ack, failure) -> {
                             unsavedBytes -= batch.bytes();
+                            if (failure != null && Futures.isRefusal(failure, ErrorCode.MOVED)) {
+                                onMoved(batch, pieces, starts);
+                                followMoves(caller);
+                                return;
+                            }
                             giveTurnsSoon();
                             sendNext(caller, shard, queue);
+                            followMoves(caller);
                             for (int i = 0; i < pieces.size(); i++) {
                                 Piece piece = pieces.get(i);
                                 if (failure == null) {
-                                    piece.saved.complete(offsetOf(ack, starts.get(i)));
+piece.assurance.onPartSaved(shard); piece.saved.complete(offsetOf(ack, starts.get(i)));
                                 } else {
                                     piece.saved.completeExceptionally(failure);
                                 }
@@ -188,8 +283,7 @@ final class WriteQueue {
     }
 
     private CompletableFuture<Ack> save(Caller caller, Part batch, long waitsUntil) {
-        return caller.sessions
-                .save(errand, batch)
+        return caller.sessions.save(errand, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
                                 && loop.nowMicros() < waitsUntil

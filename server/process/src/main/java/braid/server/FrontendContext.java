@@ -1,5 +1,10 @@
 package braid.server;
 
+import org.jspecify.annotations.Nullable;
+import braid.shard.InheritedSessions.ReadEarlierBatches;
+import braid.protocol.WriteProtocol.EarlierBatches;
+import braid.model.ShardMap;
+import braid.catalog.ShardNews;
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -46,6 +51,10 @@ public final class FrontendContext {
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile boolean hasGroupsInDoubt;
+    private volatile ShardMap shardMap = ShardMap.NONE;
+
+    /** Belongs to the node's loop. */
+    private @Nullable ShardNews news;
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -91,7 +100,28 @@ public final class FrontendContext {
         return shared.node.context().catalog().history();
     }
 
-    /** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
+    /** Returns which shards have the changes, as far as this node knows. It has some once the node has described a table. */
+    public ShardMap shardMap() {
+        return shardMap;
+    }
+
+    /** See {@link ShardNews#after}. The answer comes on the loop. */
+    public CompletableFuture<ShardMap> shardsAfter(int ended) {
+        return atNode(() -> {
+                    NodeContext node = shared.node.context();
+                    news = news != null ? news : new ShardNews(node.loop(), node.catalog());
+                    return news.after(ended);
+                })
+                .thenApplyAsync(heard -> shardMap, loop);
+    }
+
+    /** Asks what a session saved in the shards before one. The answer comes on the loop. */
+    public CompletableFuture<EarlierBatches> earlierBatches(int shard, long session) {
+        return atNode(() -> shared.node.context().leaders().call(new ReadEarlierBatches(shard, session)))
+                .whenCompleteAsync((found, failure) -> {}, loop);
+    }
+
+/** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
     public long catalogDrops() {
         return shared.node.context().catalog().drops();
     }
@@ -235,6 +265,7 @@ public final class FrontendContext {
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
+    shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
         };
         catalog.onChange(copy);

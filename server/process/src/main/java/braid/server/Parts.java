@@ -1,5 +1,8 @@
 package braid.server;
 
+import java.util.function.IntUnaryOperator;
+import braid.wire.ByteReader;
+import braid.model.Owners;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Limits;
@@ -16,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A request's changes, divided by shard into parts that each fit a batch. The same changes always give the same parts. */
+/** A request's changes, divided by shard into parts that each fit a batch. The same changes and shards always give the same parts. */
 public final class Parts {
     /** The changes of one batch. */
     public static final class Part {
@@ -52,7 +55,7 @@ public final class Parts {
             return fits;
         }
 
-        Feed table() {
+        public Feed table() {
             return table;
         }
 
@@ -99,18 +102,14 @@ public final class Parts {
         }
     }
 
-    private final int partBytes;
+    private final IntUnaryOperator shardOfPartition; private final int partBytes;
     private final Feed feed;
     private final Table table;
     private final Map<Integer, List<Part>> byShard = new TreeMap<>();
     private final ByteWriter encoded = new ByteWriter();
 
-    public Parts(Feed table) {
-        this(table, Limits.BATCH_BYTES);
-    }
-
     /** Makes parts of at most so many bytes. */
-    public Parts(Feed table, int partBytes) {
+    public Parts(Feed table, IntUnaryOperator shardOfPartition, int partBytes) { this.shardOfPartition = shardOfPartition;
         this.partBytes = partBytes;
         this.feed = table;
         this.table = table.tables().get(0);
@@ -121,7 +120,7 @@ public final class Parts {
         encoded.clear();
         encoded.writeVarint(PartitionIds.of(table.id(), partition));
         encoded.writeRaw(change);
-        int shard = table.foundingShardOf(partition);
+        int shard = shardOfPartition.applyAsInt(partition);
         List<Part> parts = byShard.computeIfAbsent(shard, unused -> new ArrayList<>());
         if (parts.isEmpty() || parts.get(parts.size() - 1).changes.size() + encoded.size() > partBytes) {
             parts.add(new Part(feed, shard));
@@ -132,7 +131,20 @@ public final class Parts {
         return last;
     }
 
-    /** Returns each shard's parts, in order. */
+    /** Adds so many changes of a part that its shard has refused, from the one at an index. */
+    public void addFrom(Part refused, int first, int count) {
+        ChangeFormat change = new ChangeFormat();
+        ByteReader in = refused.changes.view().reader();
+        for (int i = 0; i < first + count; i++) {
+            int partition = PartitionIds.partition(in.readVarint());
+            change.read(in);
+            if (i >= first) {
+                add(partition, change.encoded());
+            }
+        }
+    }
+
+/** Returns each shard's parts, in order. */
     public Map<Integer, List<Part>> byShard() {
         return byShard;
     }

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.Futures;
@@ -27,7 +28,7 @@ final class ClosedSenderTest extends Story {
         sender.close();
 
         var refusedAsClosed = new PlainSessions(host.loop(), sender)
-                .save(new WriteScope(context), new Parts(changes).add(0, Bytes.EMPTY))
+                .save(new WriteScope(context), new Parts(changes, partition -> 0, Limits.BATCH_BYTES).add(0, Bytes.EMPTY))
                 .handle((ack, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.CLOSED));
 
         assertThat(world.await(refusedAsClosed)).isTrue();
