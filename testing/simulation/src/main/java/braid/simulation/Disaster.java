@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loses more than Braid can make up for, and then does what the manual tells an operator to. Clients go on all the while. */
@@ -100,7 +99,7 @@ final class Disaster {
     private void loseTwoAfter(long micros) {
         faults.suspend();
         cluster.await("the cluster to heal", cluster::isHealthy, cluster::toString);
-        int shard = random.nextInt(cluster.plan.shards());
+        int shard = cluster.pickShard(0);
         List<SimNode> voters = cluster.votersOf(shard);
         SimNode survivor = random.nextBoolean() ? cluster.leaderOf(shard).orElseThrow() : cluster.pick(voters);
         List<SimNode> lost = voters.stream().filter(node -> node != survivor).toList();
@@ -132,11 +131,11 @@ final class Disaster {
     private void loseOneOfAllAfter(long micros) {
         faults.suspend();
         cluster.await("the cluster to heal", faults::isWhole, cluster::toString);
-        List<SimNode> voters = cluster.votersOf(random.nextInt(cluster.plan.shards()));
+        List<SimNode> voters = cluster.votersOf(cluster.pickShard(0));
         world.runFor(micros);
         SimNode lost = cluster.pick(voters);
         log.accept("cutting all power, and losing " + lost.name());
-        for (int shard = 0; shard < cluster.plan.shards(); shard++) {
+        for (int shard : cluster.shardIds().skip(1).toArray()) {
             mustKeep.put(shard, highestOf(shard, ReplicaStatus::commitStamp));
         }
         Loss loss = cluster.history.expectForcedRecovery();
@@ -172,7 +171,7 @@ final class Disaster {
                         carryOut(plan, powerFails[0] ? survivor : null).forEach(step -> loss.onRecovered(step.shard()));
                         powerFails[0] = false;
                     }
-                    return IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(this::serves);
+                    return cluster.shardIds().allMatch(this::serves);
                 },
                 cluster::toString);
     }

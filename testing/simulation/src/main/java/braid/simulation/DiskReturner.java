@@ -41,7 +41,7 @@ final class DiskReturner {
     }
 
     private void watch(SimNode node, boolean waitedBefore) {
-        boolean waits = IntStream.range(Catalog.SHARD, cluster.plan.shards()).anyMatch(shard -> waitsFor(node, shard));
+        boolean waits = cluster.shardIds().anyMatch(shard -> waitsFor(node, shard));
         if (waits && waitedBefore) {
             log.accept("a torn write is in doubt beside the lost disk of %s, so that disk is put back"
                     .formatted(node.name()));

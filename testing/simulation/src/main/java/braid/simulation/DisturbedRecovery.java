@@ -18,6 +18,8 @@ import java.util.random.RandomGenerator;
  * all that the preview kept, and once the operator is answered every running node must know of the recovery.
  */
 final class DisturbedRecovery {
+    private static final int MOST_ROUNDS = 10;
+
     private final SimCluster cluster;
     private final World world;
     private final RandomGenerator random;
@@ -42,6 +44,7 @@ final class DisturbedRecovery {
             plan = preview();
         }
         apply(plan);
+        recoverSuccessors();
         promised.forEach((shard, stamp) -> {
             cluster.await("a leader", () -> cluster.leaderOf(shard).isPresent(), cluster::toString);
             check(
@@ -49,6 +52,24 @@ final class DisturbedRecovery {
                     "A recovery has lost what its preview kept",
                     shard);
         });
+    }
+
+    /** A recovered shard may name successors that the catalog had lost. Those can be stuck too, and take a further command. */
+    private void recoverSuccessors() {
+        for (int round = 0;
+                round < MOST_ROUNDS && cluster.history.shards().ranges().size() > cluster.plan.shards();
+                round++) {
+            world.runFor(3_000_000);
+            List<Recovered> plan = preview();
+            if (plan.isEmpty()) {
+                return;
+            }
+            check(
+                    plan.stream().allMatch(step -> step.shard() >= cluster.plan.shards()),
+                    "A recovery has left a founding shard stuck",
+                    plan);
+            apply(plan);
+        }
     }
 
     private List<Recovered> preview() {

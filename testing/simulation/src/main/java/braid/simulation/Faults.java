@@ -183,8 +183,8 @@ final class Faults {
     /** Returns whether every shard could lose any node: its voters have caught up, and none is absent. */
     boolean isWhole() {
         return cluster.isHealthy()
-                && IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(this::allVotersKnowEachOther)
-                && IntStream.range(Catalog.SHARD, cluster.plan.shards())
+                && cluster.shardIds().allMatch(this::allVotersKnowEachOther)
+                && cluster.shardIds()
                         .mapToObj(shard -> cluster.leaderOf(shard)
                                 .orElseThrow()
                                 .node()
@@ -217,7 +217,7 @@ final class Faults {
         SimNode anyone = cluster.pick(cluster.nodes);
         SimNode victim = random.nextBoolean()
                 ? anyone
-                : cluster.leaderOf(random.nextInt(-1, cluster.plan.shards())).orElse(anyone);
+                : cluster.leaderOf(cluster.pickShard(Catalog.SHARD)).orElse(anyone);
         if (kind != Kind.EMPTY_DISK && kind != Kind.OLD_DISK && kind != Kind.FLIPPED_BIT) {
             return victim;
         }
@@ -390,7 +390,7 @@ final class Faults {
 
     /** Cuts off most replicas of a shard or of the catalog, and sets all clocks back for good. Returns what ends the outage. */
     Runnable setClocksBackInAnOutage() {
-        List<SimNode> replicas = cluster.replicasOf(random.nextInt(Catalog.SHARD, cluster.plan.shards()));
+        List<SimNode> replicas = cluster.replicasOf(cluster.pickShard(Catalog.SHARD));
         List<SimNode> absent = replicas.subList(0, Math.min(replicas.size(), 2));
         absent.forEach(node -> network.isolate(node.host.name()));
         long lowestMicros = cluster.nodes.stream()

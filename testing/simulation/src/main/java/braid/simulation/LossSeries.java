@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.config.NodeConfig.Moves;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -21,11 +22,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * A run with several losses in a row: restores, forced recoveries, and recoveries that know nothing of the one before.
@@ -53,13 +54,15 @@ final class LossSeries {
 
     private final Set<String> inDoubt = new TreeSet<>();
     private final List<Backup> backups = new ArrayList<>();
+    private final boolean withMoves;
     private int writes;
 
     private LossSeries(long seed, Consumer<String> story) {
         world = new World(seed);
         random = world.random();
+        withMoves = RangeMoves.areIn(seed);
         log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
-        Tuning tuning = Simulation.tuning(3_000, 3, 500, 20_000, 0, 0);
+        Tuning tuning = Simulation.tuning(3_000, 3, 500, 20_000, 0, 0).withMoves(withMoves ? Moves.ON : Moves.OFF);
         cluster = new SimCluster(world, new Plan(random.nextInt(3, 8), random.nextInt(2, 7), Policy.DEFAULT, tuning));
         restorer = new Restorer(cluster, log);
         veteran = cluster.client(cluster.newHost("veteran"));
@@ -99,10 +102,24 @@ final class LossSeries {
             }
         }
         write(veteran);
+        moveSome();
         write(veteran);
+        if (withMoves) {
+            cluster.await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
+            RangeMoves.verify(cluster);
+        }
         veterans.work();
         write(newClient());
         verify();
+        moveSome();
+    }
+
+    /** Leaves a move at any of its steps. After a loss of the catalog the first request only has it look for unused numbers. */
+    private void moveSome() {
+        for (int left = withMoves ? random.nextInt(3) : 0; left > 0; left--) {
+            new RangeMoves(cluster, random, log).moveSome();
+            world.runFor(random.nextLong(1_000, 400_000));
+        }
     }
 
     private void write(BraidClient client) {
@@ -155,7 +172,7 @@ final class LossSeries {
     private void loseNodes() {
         List<SimNode> shuffled = shuffled(cluster.nodes);
         List<SimNode> lost = random.nextInt(3) == 0 && shuffled.size() > 3
-                ? awaitVotersOf(random.nextInt(-1, cluster.plan.shards()))
+                ? awaitVotersOf(cluster.pickShard(Catalog.SHARD))
                 : shuffled.subList(0, random.nextInt(2, shuffled.size()));
         lost.forEach(node -> node.host.crash());
         recover();
@@ -246,7 +263,7 @@ final class LossSeries {
     private boolean isSettled() {
         return cluster.nodes.stream().allMatch(SimNode::isRunning)
                 && cluster.isHealthy()
-                && IntStream.range(Catalog.SHARD, cluster.plan.shards())
+                && cluster.shardIds()
                         .allMatch(shard -> cluster.replicasOf(shard).size() == 3);
     }
 

@@ -6,7 +6,6 @@ import braid.testing.World;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one node dead while others restart, on any disk, and fail at random. Service must return with no operator. */
@@ -35,7 +34,7 @@ final class Outage {
     void run() {
         faults.suspend();
         cluster.await("the cluster to heal", () -> faults.isWhole() && areDisksQuick(), cluster::toString);
-        List<SimNode> voters = cluster.votersOf(random.nextInt(Catalog.SHARD, cluster.plan.shards()));
+        List<SimNode> voters = cluster.votersOf(cluster.pickShard(Catalog.SHARD));
         SimNode dead = cluster.pick(voters);
         log.accept(dead.name() + " dies");
         dead.keepDown(true);
@@ -70,7 +69,7 @@ final class Outage {
         world.runFor(1);
         cluster.await(
                 "service to return without " + dead.name(),
-                () -> IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(shard -> serves(shard, dead)),
+                () -> cluster.shardIds().allMatch(shard -> serves(shard, dead)),
                 cluster::toString);
         cluster.await("every write to be answered", traffic::isDone, traffic::toString);
     }

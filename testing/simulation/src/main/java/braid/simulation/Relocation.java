@@ -7,7 +7,6 @@ import braid.testing.World;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Starts a cut-off node again on another machine, while its old process runs on. Later that process meets one of its
@@ -105,8 +104,7 @@ final class Relocation {
     }
 
     private boolean shareAShard(SimNode one, SimNode other) {
-        return IntStream.range(Catalog.SHARD, cluster.plan.shards())
-                .anyMatch(shard -> cluster.votersOf(shard).containsAll(List.of(one, other)));
+        return cluster.shardIds().anyMatch(shard -> cluster.votersOf(shard).containsAll(List.of(one, other)));
     }
 
     private long pick(long one, long other) {

@@ -200,7 +200,7 @@ final class ShortLivedTables implements Readers {
     }
 
     private List<String> leftovers() {
-        return IntStream.range(0, cluster.plan.shards())
+        return cluster.shardIds().skip(1)
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
                         .flatMap(node -> passing.filesOn(node.host.disk(), "history." + shard + ".").stream()

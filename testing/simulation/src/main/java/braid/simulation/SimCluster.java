@@ -1,5 +1,9 @@
 package braid.simulation;
 
+import braid.model.ShardRange;
+import braid.model.ShardMap;
+import braid.catalog.Schema;
+import braid.catalog.CatalogCopy;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -57,7 +61,9 @@ final class SimCluster {
             return new Plan(nodes, shards, policy, tuning, count);
         }
 
-        /** The nodes take turns. */
+        boolean hasMoves() { return tuning.moves().areOn(); }
+
+/** The nodes take turns. */
         String zoneOf(int node) {
             return zones == 0 ? "" : "z" + node % zones;
         }
@@ -188,7 +194,28 @@ final class SimCluster {
         return prunedThrough.getOrDefault(feed, Stamps.NONE);
     }
 
-    List<SimNode> replicasOf(int shard) {
+    /** Returns the catalog's shard and all others that have replicas, by the newest copy of the catalog on a running node. */
+    IntStream shardIds() { if (!plan.hasMoves()) { return IntStream.range(Catalog.SHARD, plan.shards); }
+
+        return IntStream.concat(
+                        IntStream.range(Catalog.SHARD, plan.shards),
+                        nodes.stream()
+                                .filter(SimNode::isRunning)
+                                .map(node -> (CatalogCopy) node.node().context().catalog())
+                                .max(Comparator.comparing(CatalogCopy::edition))
+                                .stream()
+                                .flatMap(catalog -> catalog.holdings().stream())
+                                .mapToInt(Schema.Holding::shard))
+                .distinct();
+    }
+
+    /** Returns any of those from a number on. */
+    int pickShard(int lowest) {
+        int[] shards = shardIds().filter(shard -> shard >= lowest).toArray();
+        return shards[random().nextInt(lowest, lowest + shards.length) - lowest];
+    }
+
+List<SimNode> replicasOf(int shard) {
         return nodes.stream()
                 .filter(node -> node.isRunning() && node.node().shards().get(shard) != null)
                 .toList();
@@ -210,7 +237,7 @@ final class SimCluster {
 
     /** Returns whether every shard, and the catalog, has a leader and a full set of voters that are caught up. */
     boolean isHealthy() {
-        return IntStream.range(-1, plan.shards)
+        return shardIds()
                 .allMatch(shard -> leaderOf(shard)
                         .map(leader ->
                                 shardOn(leader, shard).replica().members().voters())
@@ -293,7 +320,7 @@ final class SimCluster {
                         .filter(node -> !node.isRunning())
                         .map(SimNode::name)
                         .toList());
-        for (int shard = -1; shard < plan.shards; shard++) {
+        for (int shard : shardIds().toArray()) {
             for (SimNode node : replicasOf(shard)) {
                 text.append("\n    ")
                         .append(node.name())
@@ -340,10 +367,10 @@ final class SimCluster {
                 && !shardOn(node, shard).isHeld();
     }
 
-    /** Returns what forgets the layouts that are made from now on, for when the catalog goes back to this moment. */
+    /** Returns what forgets the layouts and shards that are made from now on, for when the catalog goes back to this moment. */
     Runnable markLayouts() {
         Map<Integer, Feed> now = new TreeMap<>(feeds);
-        return () -> feeds.putAll(now);
+        ShardMap shards = history.shards(); return () -> { feeds.putAll(now); history.setShards(shards); };
     }
 
     Feed remember(Feed feed) {
@@ -358,7 +385,7 @@ final class SimCluster {
                 .filter(Objects::nonNull)
                 .forEach(copy -> learn(copy, catalog.epoch()));
         look.run();
-        catalog.onChange(look);
+        catalog.onChange(look); catalog.onShardsMoved(() -> learn(catalog.shardMap()));
         catalog.onChange(() -> datings.add(catalog.dates()));
         node.shards().all().forEach(shard -> datings.add(shard.dates()));
         node.shards().observe(new Shards.Observer() {
@@ -370,7 +397,14 @@ final class SimCluster {
         catalog.onChange(() -> checkId(catalog.cluster()));
     }
 
-    private void checkId(long seen) {
+    private void learn(ShardMap copy) {
+        Map<Integer, ShardRange> all = new TreeMap<>();
+        history.shards().ranges().forEach(range -> all.put(range.shard(), range));
+        copy.ranges().forEach(range -> all.merge(range.shard(), range, (known, seen) -> seen.isOpen() ? known : seen));
+        history.setShards(new ShardMap(all.values()));
+    }
+
+private void checkId(long seen) {
         if (seen == 0) {
             return;
         }

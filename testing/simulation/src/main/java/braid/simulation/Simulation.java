@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.config.NodeConfig.Moves;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Policy;
@@ -32,6 +33,9 @@ public final class Simulation {
     private static final long SETBACK_MICROS = 9_000_000;
     private static final long AFTERMATH_MICROS = 3_000_000;
 
+    /** How long ended shards stay in the runs that retire them. None of their faults lasts as long. */
+    private static final long STAY_MICROS = 20_000_000;
+
     /**
      * What a run that passed has done.
      *
@@ -52,7 +56,7 @@ public final class Simulation {
         this.random = world.random();
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
         this.initAfterMicros = pick(0, 0, 0, 4_000_000);
-        this.cluster = new SimCluster(world, randomPlan(), initAfterMicros);
+        this.cluster = new SimCluster(world, randomPlan(RangeMoves.areIn(seed)), initAfterMicros);
     }
 
     /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
@@ -65,8 +69,9 @@ public final class Simulation {
         world.network().setLatency(50, pick(400, 400, 3_000, 20_000));
         world.network().setBufferBytes(pick(1_000, 16_000, 1 << 20));
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
-        // Most runs are short and dense. A few outlast the timeouts of calls and of idle links.
-        boolean lengthy = random.nextInt(25) == 0;
+        boolean retires = cluster.plan.tuning().moves().endedStayMicros() == STAY_MICROS;
+// Most runs are short and dense. A few outlast the timeouts of calls and of idle links.
+        boolean lengthy = !retires && random.nextInt(25) == 0;
         Faults faults = new Faults(cluster, lengthy, clients, log);
         if (random.nextInt(6) == 0) {
             world.runFor(Math.max(LISTENING_MICROS, initAfterMicros));
@@ -112,9 +117,10 @@ public final class Simulation {
                 cluster.plan.trims() ? pick(0, 1, 4) : 0,
                 stormMicros,
                 () -> ShortLivedTables.raiseOrReset(cluster, cluster.pick(tables), log));
-        // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
-        boolean disastrous = !cluster.plan.trims() && random.nextInt(3) == 0;
-        if (!disastrous) {
+        RangeMoves moves = new RangeMoves(cluster, random, log);
+    if (cluster.plan.hasMoves()) { scatter(pick(2, 6, 15, 30), stormMicros, moves::moveSome); }
+    // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
+        boolean disastrous = !cluster.plan.trims() && random.nextInt(cluster.plan.hasMoves() ? 2 : 3) == 0; if (!disastrous) {
             scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
             scatter(pick(0, 1), stormMicros, operator::addFeed);
         }
@@ -158,7 +164,17 @@ public final class Simulation {
             writeWhileClocksAreSetBack(faults, traffic);
         }
 
-        log.accept("healing");
+        if (retires) {
+            log.accept("idling while ended shards are retired");
+            faults.heal();
+            world.runFor(random.nextLong(STAY_MICROS / 2, STAY_MICROS * 3 / 2));
+            traffic.schedule(WRITES / 5, AFTERMATH_MICROS).forEach(burst -> world.schedule(burst, faults::strike));
+            scatter(pick(0, 3), AFTERMATH_MICROS, moves::moveSome);
+            others.forEach(each -> scatter(pick(0, 6), AFTERMATH_MICROS, each::disturb));
+            world.runFor(AFTERMATH_MICROS);
+        }
+
+log.accept("healing");
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
         others.forEach(Readers::settle);
@@ -184,7 +200,9 @@ public final class Simulation {
                 world.nowMicros() / 1000);
     }
 
-    private void checkThatAllHeals(Traffic traffic, Feed changes) {
+    private void checkThatAllHeals(Traffic traffic, Feed changes) { if (cluster.plan.hasMoves()) {
+        await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
+        RangeMoves.verify(cluster); }
         await("every replica to catch up", cluster::isHealthy, cluster::toString);
         traffic.schedule(1, 1);
         world.runFor(1);
@@ -245,7 +263,7 @@ public final class Simulation {
     }
 
     /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
-    private Plan randomPlan() {
+    private Plan randomPlan(boolean withMoves) {
         Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();
         Policy policy = switch (random.nextInt(6)) {
@@ -264,7 +282,10 @@ public final class Simulation {
         boolean large = random.nextInt(30) == 0;
         // With a fan-out of 2, writes pass several levels of proxies. With 200 shards, a whole feed's merger is wide.
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
-        return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
+        if (withMoves) {
+    boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
+    tuning = tuning.withMoves(retires ? new Moves(true, STAY_MICROS) : Moves.ON); }
+    return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 
     static Tuning tuning(

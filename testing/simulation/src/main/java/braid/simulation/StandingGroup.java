@@ -82,9 +82,7 @@ final class StandingGroup {
                 .anyMatch(write -> write.position().stamp()
                         <= trimmedThrough(
                                 write.table(),
-                                write.table()
-                                        .foundingShardOf(PartitionIds.partition(
-                                                write.position().partition()))));
+                                write.shard()));
     }
 
     private long trimmedThrough(Table table, int shard) {

@@ -33,7 +33,7 @@ public final class AcknowledgedOffsets {
                         write,
                         offset);
             }
-            if (offset >= 0 && (loss == null || !loss.mayTake(write))) {
+            if (offset >= 0 && (loss == null || !(loss.mayTake(write) || loss.mayRenumber(write)))) {
                 long found = read.getOrDefault(write, offset);
                 require(found == offset, "A record is not read at its acknowledged offset", write, offset, found);
             }

@@ -7,6 +7,7 @@ import braid.model.Feed;
 import braid.model.Header;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.Table;
 import braid.model.View;
 import braid.wire.Bytes;
@@ -41,14 +42,16 @@ public final class ClientHistory {
     private final Map<Resumption, Reading.Origin> origins = new HashMap<>();
     private @Nullable Loss loss;
     private boolean trimsByTable;
-    private boolean settled;
+    private ShardMap shards = ShardMap.NONE;
+    private boolean hasMoves; private boolean settled;
     private int trimmableAtSettling;
     private long moment;
     private long deliveries;
 
     /** Makes the next write: a put whose value ends in {@code filler}, or with null a delete. */
     public Write send(String writer, Table table, String key, @Nullable String filler) {
-        Write write = new Write(writes.size(), writer, table, Bytes.utf8(key), filler, now());
+        shards = shards.ranges().isEmpty() ? ShardMap.founding(table.shards()) : shards;
+        Write write = new Write(writes.size(), writer, table, Bytes.utf8(key), filler, now(), this::shards);
         writes.add(write);
         return write;
     }
@@ -70,6 +73,19 @@ public final class ClientHistory {
     public void lapsed(Write write) {
         write.lapsedAt = now();
     }
+
+    /** Returns every shard that has had changes, retired or not. */
+    public ShardMap shards() {
+        return shards;
+    }
+
+    public void setShards(ShardMap all) {
+        shards = all;
+        hasMoves |= all.ranges().stream().anyMatch(range -> !range.isOpen());
+    }
+
+    /** Returns whether any shard has ended in this run, also in a history that is lost. Only then is any rule relaxed for moves. */
+    public boolean hasMoves() { return hasMoves; }
 
     /** Says that all disks are being copied, and will later be put back. */
     public Loss expectRestore() {
@@ -224,6 +240,10 @@ public final class ClientHistory {
         return !settled || write.id < trimmableAtSettling;
     }
 
+    boolean mayBeInherited(Write write) {
+        return loss != null && loss.mayBeInherited(write);
+    }
+
     private List<Write> saved() {
         return writes.stream()
                 .filter(write -> write.position != null)
@@ -233,6 +253,10 @@ public final class ClientHistory {
 
     private void place(Write write, Position position) {
         require(position.partition() == write.partition, "A write is in the wrong partition", write, position);
+        if (write.savedIn < 0) {
+            write.savedIn = write.shardAt(position.stamp());
+            write.savedAmong = shards.range(write.savedIn);
+        }
         write.firstKnownAt = Math.min(write.firstKnownAt, now());
         if (loss != null && loss.mayTake(write)) {
             write.position = settled || write.position != null ? write.position : position;
@@ -253,12 +277,12 @@ public final class ClientHistory {
                 .add(write));
         Map<Long, Integer> unknown = new HashMap<>();
         writes.stream()
-                .filter(write -> write.position == null && !write.lost)
+                .filter(write -> write.position == null && (!write.lost || mayBeInherited(write)))
                 .forEach(write -> unknown.merge(write.partition, 1, Integer::sum));
         partitions.forEach((id, log) -> verifyPartition(log, unknown.getOrDefault(id, 0)));
     }
 
-    /** Writes of unknown outcome that nobody read may fill gaps in the sequence numbers. Nothing else may. */
+    /** Writes of unknown outcome that nobody read may fill gaps in the sequence numbers, and so may those that an ended shard has lost. */
     private static void verifyPartition(List<Write> log, int unknown) {
         Map<String, Write> lastOfWriter = new HashMap<>();
         Write lastSent = log.get(0);

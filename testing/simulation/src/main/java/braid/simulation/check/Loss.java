@@ -2,6 +2,7 @@ package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
 
+import braid.model.Owners;
 import braid.model.Position;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,7 +18,13 @@ import java.util.TreeMap;
  * What they take stays lost, and whoever wrote or read it is told.
  */
 public final class Loss {
-    private record Notice(String writer, int shard, long at) {}
+    /** The error of a write to a slot, while these shards were open. */
+    private record Notice(String writer, long slot, long at, Owners owners) {
+        boolean concerns(Write lost) {
+            return owners.shardAt(slot) == owners.shardAt(lost.slot())
+                    || (lost.savedAmong != null && lost.savedAmong.contains(slot));
+        }
+    }
 
     private final ClientHistory history;
     private final long backedUpAt;
@@ -63,7 +70,8 @@ public final class Loss {
 
     /** A writer has been told that the shard of a write has lost some of its earlier ones. */
     public void onWriterTold(Write write) {
-        notices.add(new Notice(write.writer, write.shard(), history.now()));
+        notices.add(new Notice(
+                write.writer, write.slot(), history.now(), history.shards().now()));
     }
 
     /** An operator has got a write out of the folder of a node that a recovery had left out. */
@@ -88,6 +96,21 @@ public final class Loss {
 
     boolean isRestore() {
         return backedUpAt != Write.NEVER;
+    }
+
+    /** Returns whether a write was sent once another was certainly lost. The successor of a shard goes on until that is recovered. */
+    boolean isSentAfterLossOf(Write lost, Write next) {
+        return (isRestore() || lost.shard() >= next.shard())
+                ? hasEndedBefore(next.sentAt)
+                : answeredAtByShard.getOrDefault(lost.shard(), Write.NEVER) < next.sentAt;
+    }
+
+    /** Returns whether a write may have been lost by a shard that had ended. Its successors then keep its number, and its value. */
+    boolean mayBeInherited(Write write) {
+        return write.lost
+                && write.possibleShards()
+                        .anyMatch(shard ->
+                                !history.shards().isOpen(shard) && (isRestore() || keptByShard.containsKey(shard)));
     }
 
     boolean hasEndedBefore(long moment) {
@@ -118,7 +141,15 @@ public final class Loss {
     }
 
     boolean concerns(Write write) {
-        return isRestore() || keptByShard.containsKey(write.shard());
+        return isRestore() || write.possibleShards().anyMatch(keptByShard::containsKey);
+    }
+
+    /** Returns whether a shard that had a write's partition before was recovered after it was sent. That begins an era, as any shard of a stream does. */
+    boolean mayRenumber(Write write) {
+        return history.shards().before(write.shard()).stream()
+                .anyMatch(ended -> ended.contains(write.slot())
+                        && keptByShard.getOrDefault(ended.shard(), ended.until()) < ended.until()
+                        && write.sentAt < answeredAtByShard.getOrDefault(ended.shard(), Write.NEVER));
     }
 
     /** Returns whether a write may be gone, or at another position, after the loss. */
@@ -161,13 +192,13 @@ public final class Loss {
         for (Write lost :
                 writes.stream().filter(write -> write.lost && write.hasReceipt).toList()) {
             writes.stream()
-                    .filter(next -> next.writer.equals(lost.writer) && next.shard() == lost.shard())
-                    .filter(next -> next.isAcknowledged() && next.sentAt > endedAt)
+                    .filter(next -> next.writer.equals(lost.writer) && next.isInShardOf(lost))
+                    .filter(next -> next.isAcknowledged() && isSentAfterLossOf(lost, next))
                     .findFirst()
                     .ifPresent(next -> require(
                             notices.stream()
                                     .anyMatch(notice -> notice.writer.equals(lost.writer)
-                                            && notice.shard == lost.shard()
+                                            && notice.concerns(lost)
                                             && notice.at < next.acknowledgedAt),
                             "A writer was not told that its write was lost",
                             lost,

@@ -34,6 +34,7 @@ public final class PartitionReading {
     private final Set<End> ends = new LinkedHashSet<>();
     private long highestEnd;
     private long fetchedAt;
+    private long skippedOffsets;
     private long refusedOffset = -1;
     private int trimmableAtRefusal;
     private boolean abandoned;
@@ -69,8 +70,11 @@ public final class PartitionReading {
 
     /** The consumer was due {@code due}, and got a record with this offset and this sequence number in its header. */
     public void onRecord(long due, long offset, Write write, long sequence) {
-        boolean crossesEra = history.loss() != null && offset - due >= LEAST_JUMP;
-        require(offset == due || (crossesEra && offset % SHIFT_STEP == due % SHIFT_STEP), "Offsets skip", this, offset);
+long skipped = offset % SHIFT_STEP - due % SHIFT_STEP;
+        boolean crossesEra = history.loss() != null && offset - skipped - due >= LEAST_JUMP;
+        boolean mayCrossGap = history.loss() != null && history.hasMoves() && skipped > 0;
+        require((offset - skipped == due || crossesEra) && (skipped == 0 || mayCrossGap), "Offsets skip", this, offset);
+        skippedOffsets += skipped;
         delivered.add(new Delivery(offset, write, sequence));
     }
 
@@ -117,6 +121,7 @@ public final class PartitionReading {
     void verify(Feed whole) {
         List<Write> saved = history.savedIn(whole, viewIn(whole));
         Loss loss = history.loss();
+        require(skippedOffsets <= inheritedIn(whole), "Offsets skip", this, skippedOffsets);
         Delivery stray = firstStray(whole, saved);
         if (stray == null) {
             if (loss == null) {
@@ -169,7 +174,7 @@ public final class PartitionReading {
 
     /** Returns the first record that is not where the saved changes have it. */
     private @Nullable Delivery firstStray(Feed whole, List<Write> saved) {
-        long unplaced = unplacedIn(whole);
+        long unplaced = unplacedIn(whole) + inheritedIn(whole);
         int last = -1;
         for (Delivery each : delivered) {
             if (each.write.position == null && !each.write.lost) {
@@ -196,6 +201,14 @@ public final class PartitionReading {
         return history.writes().stream()
                 .filter(write -> write.position == null && !write.lost && history.mayBeUnread(write))
                 .filter(write -> ClientHistory.isInPartitions(write, 0, whole, viewIn(whole)))
+                .count();
+    }
+
+    /** Counts the lost writes that may have kept their offsets. */
+    private long inheritedIn(Feed whole) {
+        return history.writes().stream()
+                .filter(write ->
+                        history.mayBeInherited(write) && ClientHistory.isInPartitions(write, 0, whole, viewIn(whole)))
                 .count();
     }
 

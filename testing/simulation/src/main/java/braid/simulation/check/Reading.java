@@ -257,11 +257,13 @@ public final class Reading {
     private boolean hasGivenAway(Feed feed, BitSet shards, Position position) {
         return !shards.isEmpty()
                 && view.existsIn(feed)
-                && view.partitionsAt(feed, ShardMap.founding(feed.shards()), position.stamp()).keySet().stream()
+                && view.partitionsAt(feed, history.shards(), position.stamp()).keySet().stream()
                         .noneMatch(shards::get);
     }
 
-    private static boolean isSpared(Origin cursor, Loss loss) {
+    private boolean hasEnded(int shard) { return history.hasMoves() && !history.shards().isOpen(shard); }
+
+private static boolean isSpared(Origin cursor, Loss loss) {
         return loss.spares(cursor.position.stamp(), cursor.givenAt) && (cursor.vouches || !loss.isRestore());
     }
 
@@ -271,16 +273,18 @@ public final class Reading {
             return;
         }
         int next = 0;
-        Set<List<Integer>> begun = new HashSet<>();
+        Set<List<Integer>> begun = new HashSet<>(); Set<Long> partitionsBegun = new HashSet<>();
         for (Write write : expected) {
             if (end.isBefore(write.position())) {
                 break;
             } else if (next < delivered.size() && delivered.get(next).equals(new Delivery(write, write.position()))) {
                 next++;
-                begun.add(history.trimmedTogetherWith(write));
+                begun.add(history.trimmedTogetherWith(write)); partitionsBegun.add(write.partition);
             } else {
                 require(
-                        isExcused(write) && !begun.contains(history.trimmedTogetherWith(write)),
+                        isExcused(write) && !partitionsBegun.contains(write.partition)
+    // An ended shard also leaves out single partitions, whose later changes its successors have given up.
+    && (!begun.contains(history.trimmedTogetherWith(write)) || hasEnded(write.shard())),
                         "A change was skipped",
                         this,
                         write,

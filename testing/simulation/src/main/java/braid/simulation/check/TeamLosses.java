@@ -66,7 +66,7 @@ public final class TeamLosses {
         for (Processed each : beforeTold) {
             Write lost = lostByPartition.get(each.write.partition);
             require(
-                    loss == null || lost == null || !loss.hasEndedBefore(each.write.sentAt),
+                    loss == null || lost == null || !loss.isSentAfterLossOf(lost, each.write),
                     "A team processed a newer change on top of a lost one",
                     team,
                     String.valueOf(lost),

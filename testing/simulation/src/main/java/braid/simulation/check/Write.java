@@ -6,9 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import braid.model.Header;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One put or delete, and what has become known of it. It carries its id in its value, or else in a header. */
@@ -40,12 +44,28 @@ public final class Write {
     @Nullable
     Position position;
 
+    /** The shard in which it was first known to be saved, or -1. */
+    int savedIn = -1;
+
+    /** That shard's slots. A restore may take it out of the map. */
+    @Nullable
+    ShardRange savedAmong;
+
+    private final Supplier<ShardMap> shards;
     private final Table table;
     private final Bytes key;
     private final @Nullable Bytes value;
     private final List<Header> headers;
 
-    Write(int id, String writer, Table table, Bytes key, @Nullable String filler, long sentAt) {
+    Write(
+            int id,
+            String writer,
+            Table table,
+            Bytes key,
+            @Nullable String filler,
+            long sentAt,
+            Supplier<ShardMap> shards) {
+        this.shards = shards;
         this.id = id;
         this.writer = writer;
         this.table = table;
@@ -99,8 +119,32 @@ public final class Write {
         return isAcknowledged() && position != null;
     }
 
-    int shard() {
-        return table.foundingShardOf(PartitionIds.partition(partition));
+    /** Returns the shard that has saved it, or if that is not known the one that would now. */
+    public int shard() {
+        return savedIn >= 0 ? savedIn : shardAt(Long.MAX_VALUE);
+    }
+
+    /** Returns the shards that may have saved it. */
+    IntStream possibleShards() {
+        return savedIn >= 0
+                ? IntStream.of(savedIn)
+                : shards.get().ranges().stream()
+                        .filter(range -> range.contains(slot()))
+                        .mapToInt(ShardRange::shard);
+    }
+
+    /** Returns whether it was saved in a shard that had another write's slot too. */
+    boolean isInShardOf(Write other) {
+        ShardRange range = shards.get().range(shard());
+        return range != null && range.contains(other.slot());
+    }
+
+    int shardAt(long stamp) {
+        return shards.get().at(stamp).shardAt(slot());
+    }
+
+    long slot() {
+        return table.slotOf(PartitionIds.partition(partition));
     }
 
     public boolean isAcknowledged() {

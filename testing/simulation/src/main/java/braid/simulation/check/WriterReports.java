@@ -3,9 +3,7 @@ package braid.simulation.check;
 import static braid.simulation.check.Promises.require;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What an idempotent Kafka producer has been told, or a numbered HTTP writer up to its first final error. */
@@ -38,17 +36,18 @@ public final class WriterReports {
         if (loss == null || (loss.isTraceless() && !keepsPoints)) {
             return;
         }
-        Map<Integer, Write> lostByShard = new HashMap<>();
+        List<Write> lost = new ArrayList<>();
         for (Write write : saved) {
-            Write lost = lostByShard.get(write.shard());
-            if (lost != null) {
-                require(
-                        !loss.hasEndedBefore(write.sentAt),
-                        "A writer was not told that its write was lost",
-                        lost,
-                        write);
-            } else if (write.lost) {
-                lostByShard.put(write.shard(), write);
+            if (loss.hasEndedBefore(write.sentAt)) {
+                lost.stream()
+                        .filter(write::isInShardOf)
+                        .forEach(earlier -> require(
+                                !loss.isSentAfterLossOf(earlier, write),
+                                "A writer was not told that its write was lost",
+                                earlier,
+                                write));
+            } if (write.lost) {
+                lost.add(write);
             }
         }
     }

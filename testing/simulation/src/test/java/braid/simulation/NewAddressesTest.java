@@ -1,0 +1,53 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every node returns at a new address in turn. With one shard, a client may be connected only to the last of them. */
+class NewAddressesTest extends Story {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aReaderGoesOnWhicheverNodeMovesLast(int last) {
+        start(3, 1, 30, 1);
+        SimReader reader = team();
+        reader.open();
+        save("before");
+        awaitCaughtUp(reader);
+
+        moveAll(last);
+
+        writer = new SimWriter(cluster);
+        save("after");
+        pass(5);
+        assertThat(reader.isCaughtUp()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soDoesAWriter(int last) {
+        start(3, 1, 30, 1);
+        save("before");
+
+        moveAll(last);
+
+        writer.write(orders, "after", "value");
+        pass(5);
+        assertThat(writer.isDone()).isTrue();
+        assertThat(read(ReadOptions.feed("changes").from(Start.earliest()).untilNow()))
+                .hasSize(2);
+    }
+
+    private void moveAll(int last) {
+        for (int turn = 1; turn <= 3; turn++) {
+            SimNode node = node((last + turn) % 3);
+            node.host.kill();
+            node.moveTo(cluster.newHost("spare"), false, node.host.disk().copy());
+            pass(2);
+            awaitHealth();
+        }
+    }
+}

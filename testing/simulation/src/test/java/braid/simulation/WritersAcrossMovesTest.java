@@ -1,0 +1,165 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Catalog;
+import braid.catalog.RangeMove;
+import braid.client.ReadOptions;
+import braid.model.Table;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.WriteProtocol;
+import braid.shard.Registers;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retries that come after their shards have ended. */
+class WritersAcrossMovesTest extends Story {
+    private static final long SLOTS = 2 * Table.SLOTS_PER_SHARD;
+
+    @Test
+    void aNumberedRequestIsAnsweredAlikeAfterAnyMoves() {
+        start(3, 2, 60, 1);
+        SimHttp http = new SimHttp(cluster, "writer");
+        String path = "POST /v1/tables/orders/changes?writer="
+                + call(http, "POST /v1/tables/orders/writers", "")
+                        .required("writer")
+                        .asText() + "&number=";
+        String body = IntStream.range(0, 30)
+                .mapToObj(i -> "{\"key\": \"key" + i + "\", \"value\": \"v\"}")
+                .collect(Collectors.joining("\n"));
+        for (int number = 1; number <= 3; number++) {
+            JsonNode first = call(http, path + number, body);
+            recut(3);
+            assertThat(call(http, path + number, body)).isEqualTo(first);
+            recut(1);
+            assertThat(call(http, path + number, body)).isEqualTo(first);
+        }
+
+        assertThat(read(ReadOptions.feed("orders").untilNow())).hasSize(90);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdempotentProducersBatchIsSavedOnceAndItsNextFollows(boolean pinned) {
+        start(3, 2, 60, 1);
+        Table table = pinned
+                ? cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 3)))
+                        .tables()
+                        .get(0)
+                : orders;
+        SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
+        for (int round = 0; round < 4; round++) {
+            network.intercept((from, to, envelope, wire) -> {
+                if (!(envelope.message() instanceof KafkaProtocol.Produced produced) || produced.wasLate()) {
+                    wire.accept(envelope, 0);
+                }
+            });
+            IntStream.range(0, 20).forEach(i -> producer.write(table, "key" + i, "value"));
+            pass(1);
+            assertThat(producer.isDone()).isFalse();
+            recut(round % 2 == 0 ? 3 : 1);
+            network.intercept(null);
+            await(producer::isDone);
+        }
+
+        producer.verify();
+        assertThat(producer.saved).hasSize(80);
+        assertThat(read(ReadOptions.feed(table.name()).untilNow())).hasSize(80);
+    }
+
+    @Test
+    void aPlainKafkaBatchFollowsAMoveThoughAnotherOfItsShardsAnswersLast() {
+        start(3, 2, 60, 1);
+        SimKafkaClient producer = new SimKafkaClient(cluster, cluster.newHost("producer"));
+        List<String> keys = List.of(keyIn(0), keyIn(1));
+        world.await(producer.producePlainly("orders", keys));
+        Set<Integer> unreachable = new HashSet<>(Set.of(0, 1));
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof WriteProtocol.Write write)
+                    || write.batches().stream().noneMatch(batch -> unreachable.contains(batch.shard()))) {
+                forward.accept(envelope, 0);
+            }
+        });
+        var answer = producer.producePlainly("orders", keys);
+        world.runFor(50_000);
+        RangeMoves.start(cluster, List.of(0), List.of(new RangeMove.Successor(0, SLOTS / 2, List.of(0, 1, 2))));
+        await(() -> RangeMoves.areDone(cluster));
+        unreachable.remove(0);
+        pass(2);
+        assertThat(answer).isNotDone();
+        unreachable.clear();
+
+        assertThat(world.await(answer).errorCode()).isZero();
+        assertThat(read(ReadOptions.feed("orders").untilNow())).hasSize(4);
+    }
+
+    @Test
+    void shardsAreNotMergedBeyondTheRoomForTheirProducers() {
+        start(3, 2, 60, 1);
+        Table pinned = cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 2)))
+                .tables()
+                .get(0);
+        SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
+        IntStream.range(0, 2).forEach(i -> producer.write(pinned, "key", "value"));
+        await(producer::isDone);
+        var mover = leaderOf(Catalog.SHARD).node().control().mover();
+        var merged = List.of(new RangeMove.Successor(0, SLOTS, List.of(0, 1, 2)));
+        assertThat(world.await(mover.fits(List.of(0, 1), merged))).isTrue();
+
+        var large = new Registers.Put("pinned/next/many", Registers.Put.ANY, Bytes.of(new byte[5 << 19]));
+        List.of(0, 1)
+                .forEach(shard ->
+                        world.await(SimCluster.shardOn(leaderOf(shard), shard).update(List.of(large))));
+        assertThat(world.await(mover.fits(List.of(0, 1), merged))).isFalse();
+    }
+
+    @Test
+    void askingWhatIsTrimmedReadsNoLog() {
+        start(3, 2, 60, 1);
+        save(100, i -> "key" + i);
+        recut(3);
+        save(1000, i -> "key" + i);
+        pass(5);
+        long reads = sum(node -> node.node().context().counters().get("partition_reads_total"));
+
+        assertThat(world.await(cluster.operator.call(
+                                new KafkaProtocol.FindOffset(changes.id(), 0, KafkaProtocol.Goal.TRIMMED, 0)))
+                        .changes())
+                .isZero();
+        assertThat(sum(node -> node.node().context().counters().get("partition_reads_total")))
+                .isEqualTo(reads);
+    }
+
+    private void recut(int shards) {
+        List<Integer> open = leaderOf(Catalog.SHARD)
+                .node()
+                .context()
+                .catalog()
+                .shardMap()
+                .now()
+                .shards();
+        RangeMoves.start(
+                cluster,
+                open,
+                IntStream.range(0, shards)
+                        .mapToObj(i ->
+                                new RangeMove.Successor(SLOTS * i / shards, SLOTS * (i + 1) / shards, List.of(0, 1, 2)))
+                        .toList());
+        await(() -> RangeMoves.areDone(cluster));
+    }
+
+    private JsonNode call(SimHttp http, String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        http.host.loop().execute(() -> http.call(request, body, answer::complete));
+        return world.await(answer);
+    }
+}
