@@ -1,5 +1,10 @@
 package braid.client;
 
+import braid.protocol.WriteProtocol.GetRoutes;
+import braid.protocol.AdminProtocol.ShardsMoved;
+import braid.protocol.AdminProtocol.MoveStatus;
+import braid.protocol.AdminProtocol.MoveShards;
+import braid.model.ShardMap;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -280,6 +285,20 @@ public final class Admin {
     public CompletableFuture<Void> changeSettings(SettingsChange previewed) {
         return once(ticket -> new ChangeSettings(ticket, previewed.before(), previewed.after(), previewed.lostTables()))
                 .thenAccept(done -> {});
+    }
+
+    /** Returns the shards that take changes. */
+    public CompletableFuture<ShardMap> openShards() {
+        return client.call(new GetRoutes("", 0, 0, false)).thenApply(routes -> new ShardMap(routes.shards()));
+    }
+
+    /**
+     * Ends some neighbouring shards, and completes once so many new ones take their writes. It needs the setting {@code cluster.moves}.
+     *
+     * @param nodes the three that hold the new shards, the preferred leader first; or none, to let the cluster choose
+     */
+    public CompletableFuture<MoveStatus> moveShards(List<Integer> shards, int parts, List<Integer> nodes) {
+        return once(ticket -> new MoveShards(ticket, shards, parts, nodes)).thenApply(ShardsMoved::move);
     }
 
     /** Starts to move every replica off a node, which may be dead. {@link #status()} shows the progress. */

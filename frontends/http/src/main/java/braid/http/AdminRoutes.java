@@ -157,7 +157,7 @@ final class AdminRoutes {
     }
 
     private static void showFeed(Exchange exchange) {
-        exchange.when(exchange.client().describe(exchange.name()), feed -> new FeedAnswer(exchange, feed).start());
+        exchange.when(exchange.client().describe(exchange.name()), feed -> exchange.when(admin(exchange).openShards(), shards -> new FeedAnswer(exchange, feed, shards).start()));
     }
 
     private static void dropFeed(Exchange exchange) {

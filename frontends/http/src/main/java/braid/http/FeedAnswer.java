@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.model.ShardMap;
 import braid.host.real.MemoryBudget;
 import braid.json.FeedView;
 import braid.json.Json;
@@ -23,14 +24,14 @@ final class FeedAnswer {
 
     private final Exchange exchange;
     private final Feed feed;
-    private final StreamShares shares;
+    private final ShardMap shards; private final StreamShares shares;
     private final MemoryBudget.Share held;
     private final StringWriter text = new StringWriter();
     private final JsonGenerator json;
     private int nextStream;
     private boolean scheduled;
 
-    FeedAnswer(Exchange exchange, Feed feed) throws IOException {
+    FeedAnswer(Exchange exchange, Feed feed, ShardMap shards) throws IOException { this.shards = shards;
         this.exchange = exchange;
         this.feed = feed;
         this.shares = new StreamShares(feed);
@@ -58,7 +59,7 @@ final class FeedAnswer {
             return;
         }
         while (nextStream < feed.streams() && text.getBuffer().length() < PART_CHARS) {
-            json.writeObject(FeedView.StreamView.of(feed, nextStream++, shares));
+            json.writeObject(FeedView.StreamView.of(feed, nextStream++, shares, shards));
         }
         boolean last = nextStream == feed.streams();
         if (last) {

@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.model.ShardMap;
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
@@ -31,20 +32,20 @@ public record FeedView(
         boolean kafkaTopic) {
     /** A feed with what each of its streams has now. */
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
-        public static Detail of(Feed feed) {
+        public static Detail of(Feed feed, ShardMap shards) {
             StreamShares shares = new StreamShares(feed);
             return new Detail(
                     FeedView.of(feed),
                     IntStream.range(0, feed.streams())
-                            .mapToObj(stream -> StreamView.of(feed, stream, shares))
+                            .mapToObj(stream -> StreamView.of(feed, stream, shares, shards))
                             .toList());
         }
     }
 
     /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
     public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
-        public static StreamView of(Feed feed, int stream, StreamShares shares) {
-            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout(), SlotShards.FOUNDING);
+        public static StreamView of(Feed feed, int stream, StreamShares shares, ShardMap shards) {
+            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout(), shards.ranges().isEmpty() ? SlotShards.FOUNDING : shards.now());
             long[] bounds = PartitionSet.union(
                             byShard.values().stream().map(Share::partitions).toList())
                     .bounds();

@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.model.ClusterSettings;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
@@ -17,7 +18,7 @@ public record StatusView(
         List<NodeView> nodes,
         List<ShardStatus> shards,
         List<String> problems,
-        @Nullable ClusterSettings settings) {
+        @Nullable ClusterSettings settings, List<MoveStatus> moves) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -40,6 +41,6 @@ public record StatusView(
                         .toList(),
                 status.shards(),
                 status.problems(),
-                status.settings());
+                status.settings(), status.moves());
     }
 }

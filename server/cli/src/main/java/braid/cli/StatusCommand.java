@@ -63,7 +63,7 @@ final class StatusCommand extends ClientCommand {
                         Words.count(status.nodes().size(), "node"),
                         Words.count(
                                 status.shards().stream()
-                                        .filter(shard -> shard.shard() >= 0)
+                                        .filter(shard -> shard.shard() >= 0 && shard.open())
                                         .count(),
                                 "shard")));
         if (status.settings() != null) {
@@ -76,7 +76,8 @@ final class StatusCommand extends ClientCommand {
                         List.of("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "SAFE TO STOP"),
                         status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
-        status.problems().forEach(problem -> text.append(problem).append('\n'));
+        status.moves().forEach(move -> text.append(ShardCommand.describe(move)).append('\n'));
+status.problems().forEach(problem -> text.append(problem).append('\n'));
         for (ShardStatus shard : status.shards()) {
             if (!shard.stalls().isEmpty()) {
                 text.append("Shard %d stalls these streams: %s\n".formatted(shard.shard(), streams(shard.stalls())));

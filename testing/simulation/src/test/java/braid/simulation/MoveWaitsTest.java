@@ -1,5 +1,9 @@
 package braid.simulation;
 
+import java.util.List;
+import braid.config.NodeConfig.Tuning;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Moves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig;
@@ -12,34 +16,23 @@ class MoveWaitsTest extends Story {
     private Stopwatch stopwatch;
 
     @Test
-    void nobodyWaitsLongWhileAClusterGrowsLosesItsFoundersAndShrinks() {
-        start(
-                new SimCluster.Plan(3, 0, NodeConfig.Policy.DEFAULT, NodeConfig.Tuning.DEFAULT).followingLoad(),
-                3000,
-                16);
+    void nobodyWaitsLongWhileShardsSplitMoveAndMerge() {
+        start(new SimCluster.Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT.withMoves(Moves.ON)), 3000, 16);
         stopwatch = new Stopwatch(this, 4, 2);
         stopwatch.longestWaitIn(Duration.ofSeconds(3));
-
         IntStream.range(3, 12).forEach(node -> cluster.addNode());
-        assertQuicklyAt(4);
+        stopwatch.longestWaitIn(Duration.ofSeconds(12));
 
-        IntStream.range(12, 24).forEach(node -> cluster.addNode());
-        assertQuicklyAt(8);
-
-        drain(0, 3);
-        assertQuicklyAt(7);
-
-        drain(12, 24);
-        assertQuicklyAt(3);
+        assertQuick(List.of(0), 4, List.of());
+        assertQuick(List.of(2), 1, List.of(9, 10, 11));
+        assertQuick(List.of(1, 5, 3, 4), 8, List.of());
+        assertQuick(IntStream.range(6, 14).boxed().toList(), 3, List.of());
     }
 
-    private void drain(int from, int to) {
-        IntStream.range(from, to)
-                .forEach(node -> world.await(cluster.operator.admin().drain(node)));
-    }
-
-    private void assertQuicklyAt(int shards) {
-        assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(12))).isLessThan(Duration.ofMillis(50));
-        assertThat(node(3).node().context().catalog().shardMap().now().shards()).hasSize(shards);
+    private void assertQuick(List<Integer> shards, int parts, List<Integer> nodes) {
+        var move = cluster.operator.admin().moveShards(shards, parts, nodes);
+        assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(3))).isLessThan(Duration.ofMillis(50));
+        assertThat(move).isCompleted();
+        assertThat(move.join().to()).hasSize(parts);
     }
 }

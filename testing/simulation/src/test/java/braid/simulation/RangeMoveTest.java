@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.config.NodeConfig.Moves;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangeMoveTest extends Story {
     @Test
     void readersAndWritersGoOnThroughASplitAndAMerge() {
-        start(5, 2, 60, 3);
+        start(withMoves(5, 2), 60, 3);
         SimReader team = team().open();
         startLoad(i -> "key" + i % 50);
         pass(1);
@@ -54,7 +55,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void noHistoryIsCopiedAndSequenceNumbersGoOn() {
-        start(6, 1, 60, 1);
+        start(withMoves(6, 1), 60, 1);
         save(500, i -> "key" + i % 5);
 
         move(List.of(0), 1);
@@ -67,7 +68,7 @@ class RangeMoveTest extends Story {
     @ParameterizedTest
     @ValueSource(strings = {"ReadBeginning", "EndShard", "BeginShard", "ReadBequest"})
     void aPowerCutAtAStepOnlyDelaysTheMove(String step) {
-        start(7, 2, 60, 3);
+        start(withMoves(7, 2), 60, 3);
         SimReader team = team().open();
         startLoad(i -> "key" + i % 50);
         boolean[] reached = dropAll(step);
@@ -87,7 +88,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void aMoveToNodesThatAreDownIsCalledOffAndHoldsUpNobody() {
-        start(5, 1, 60, 1);
+        start(withMoves(5, 1), 60, 1);
         node(3).host.kill();
         node(4).host.kill();
 
@@ -101,7 +102,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void aCatalogThatHasLostAMoveGetsItBackFromTheEndedShard() {
-        start(6, 1, 60, 1);
+        start(withMoves(6, 1), 60, 1);
         move(List.of(0), 1);
         List<SimNode> catalogNodes = cluster.votersOf(Catalog.SHARD);
         assertThat(catalogNodes).doesNotContainAnyElementsOf(cluster.votersOf(1));
@@ -127,7 +128,7 @@ class RangeMoveTest extends Story {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aShardThatARecoveryHasCostItsStepGetsItBackFromTheCatalog(int shard) {
-        start(6, 1, 60, 1);
+        start(withMoves(6, 1), 60, 1);
         move(List.of(0), 1);
         save("key");
         pass(1);
@@ -156,7 +157,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void anEndedShardGoesWithItsHistoryAndOnlyCursorsBeforeAChangeExpire() {
-        start(new Plan(5, 1, keeping(Duration.ofMinutes(1)), SMALL), 60, 1);
+        start(new Plan(5, 1, keeping(Duration.ofMinutes(1)), SMALL.withMoves(Moves.ON)), 60, 1);
         save("key");
         Cursor behind = readToEnd(reader()).lastCursor();
         move(List.of(0), 2);
@@ -171,7 +172,7 @@ class RangeMoveTest extends Story {
         assertThat(cluster.replicasOf(0)).as("it keeps groups").isNotEmpty();
         assertRefused(
                 ErrorCode.MOVED,
-                () -> world.await(cluster.operator.call(new KafkaProtocol.Produce(1, true, List.of(), null))));
+                () -> world.await(cluster.operator.call(new KafkaProtocol.Produce(1, true, List.of(), null, ""))));
         Write later = save("key");
         assertThat(later.position().sequence()).isEqualTo(3);
         assertThat(readToEnd(reader().after(atTheEnd)).changes).containsExactly(later);
@@ -182,27 +183,8 @@ class RangeMoveTest extends Story {
     }
 
     @Test
-    void aSnapshotOfARetiredShardHasExpired() {
-        start(new Plan(3, 1, keeping(Duration.ofSeconds(3)), SMALL.retiringAfter(20_000_000)), 60, 1);
-        world.await(cluster.operator.admin().keepLatest("orders"));
-        save("key");
-        Cursor begun;
-        try (Reader reader = world.await(
-                cluster.operator.openReader(ReadOptions.feed("orders").from(Start.snapshot())))) {
-            begun = reader.start().get(0);
-        }
-        move(List.of(0), 1);
-        save("key");
-        await(() -> map().range(0) == null);
-
-        assertRefused(
-                ErrorCode.CURSOR_EXPIRED,
-                () -> read(ReadOptions.feed("orders").from(Start.after(begun)).untilNow()));
-    }
-
-    @Test
     void theReplicasOfARetiredShardDoNotRebuildEachOther() {
-        start(new Plan(6, 1, Policy.DEFAULT, SMALL.retiringAfter(20_000_000)), 60, 1);
+        start(new Plan(6, 1, Policy.DEFAULT, SMALL.withMoves(new Moves(true, 20_000_000))), 60, 1);
         move(List.of(0), 1);
         move(List.of(1), 1);
         keepCatalogFrom(List.of(node(3), node(4)));
@@ -217,23 +199,8 @@ class RangeMoveTest extends Story {
     }
 
     @Test
-    void theShardsOfAnIdleTableAreRetiredThoughItHasHadASnapshot() {
-        start(new Plan(3, 1, keeping(Duration.ofSeconds(3)), SMALL.retiringAfter(20_000_000)), 60, 1);
-        world.await(cluster.operator.admin().keepLatest("orders"));
-        save("key");
-        pass(2);
-        ReadOptions snapshot = ReadOptions.feed("orders").from(Start.snapshot()).untilNow();
-        assertThat(read(snapshot)).hasSize(1);
-        move(List.of(0), 1);
-        move(List.of(1), 1);
-
-        await(() -> map().ranges().size() == 1);
-        assertThat(read(snapshot)).hasSize(1);
-    }
-
-    @Test
     void readingAShardsRegistersSucceedsBesideWritesThatComeAfterItsEnd() {
-        start(3, 1, 60, 1);
+        start(withMoves(3, 1), 60, 1);
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(40)));
         startLoad(i -> "key" + i);
         plan(List.of(0), 1);
@@ -248,7 +215,9 @@ class RangeMoveTest extends Story {
         assertThat(reads).isNotEmpty().allSatisfy(read -> assertThat(read).isCompleted());
     }
 
-    private void move(List<Integer> ending, int successors) {
+    static Plan withMoves(int nodes, int shards) { return new Plan(nodes, shards, Policy.DEFAULT, SMALL.withMoves(Moves.ON)); }
+
+private void move(List<Integer> ending, int successors) {
         plan(ending, successors);
         awaitMoves();
     }

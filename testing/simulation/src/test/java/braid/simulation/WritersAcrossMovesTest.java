@@ -27,7 +27,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void aNumberedRequestIsAnsweredAlikeAfterAnyMoves() {
-        start(3, 2, 60, 1);
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
         SimHttp http = new SimHttp(cluster, "writer");
         String path = "POST /v1/tables/orders/changes?writer="
                 + call(http, "POST /v1/tables/orders/writers", "")
@@ -50,7 +50,7 @@ class WritersAcrossMovesTest extends Story {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anIdempotentProducersBatchIsSavedOnceAndItsNextFollows(boolean pinned) {
-        start(3, 2, 60, 1);
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
         Table table = pinned
                 ? cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 3)))
                         .tables()
@@ -78,7 +78,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void aPlainKafkaBatchFollowsAMoveThoughAnotherOfItsShardsAnswersLast() {
-        start(3, 2, 60, 1);
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
         SimKafkaClient producer = new SimKafkaClient(cluster, cluster.newHost("producer"));
         List<String> keys = List.of(keyIn(0), keyIn(1));
         world.await(producer.producePlainly("orders", keys));
@@ -104,14 +104,14 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void shardsAreNotMergedBeyondTheRoomForTheirProducers() {
-        start(3, 2, 60, 1);
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
         Table pinned = cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 2)))
                 .tables()
                 .get(0);
         SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
         IntStream.range(0, 2).forEach(i -> producer.write(pinned, "key", "value"));
         await(producer::isDone);
-        var mover = leaderOf(Catalog.SHARD).node().control().mover();
+        var mover = leaderOf(Catalog.SHARD).node().rangeMover();
         var merged = List.of(new RangeMove.Successor(0, SLOTS, List.of(0, 1, 2)));
         assertThat(world.await(mover.fits(List.of(0, 1), merged))).isTrue();
 
@@ -124,7 +124,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void askingWhatIsTrimmedReadsNoLog() {
-        start(3, 2, 60, 1);
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
         save(100, i -> "key" + i);
         recut(3);
         save(1000, i -> "key" + i);

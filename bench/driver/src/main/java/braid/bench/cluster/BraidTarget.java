@@ -69,7 +69,7 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
-    private HttpReader.@Nullable Form httpForm;
+    private volatile boolean hasRemovedNodes; private HttpReader.@Nullable Form httpForm;
     private List<Address> httpServers = List.of();
 
     /** Makes the tables and the main feed. The caller keeps {@code local}, and closes it after this. */
@@ -217,7 +217,7 @@ public final class BraidTarget implements Target {
 
     @Override
     public void removeNodes(List<Integer> nodes) {
-        client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
+        hasRemovedNodes = true; client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
         for (int node : nodes) {
             client.await(admin.remove(node));
             owned().apply(WorkloadEvent.Step.KILL, node);
@@ -257,7 +257,7 @@ public final class BraidTarget implements Target {
 
     private BraidClient connect(NettyLoop loop) {
         return BraidClient.builder()
-                .servers(access.servers)
+                .servers(local != null && hasRemovedNodes ? local.runningServers() : access.servers)
                 .token(access.token)
                 .timeout(PATIENCE)
                 .refuseWhenFull()

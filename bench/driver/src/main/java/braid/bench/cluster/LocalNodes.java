@@ -1,5 +1,6 @@
 package braid.bench.cluster;
 
+import java.util.stream.Collectors;
 import braid.bench.system.Processes;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadEvent;
@@ -84,7 +85,13 @@ public final class LocalNodes implements Processes, AutoCloseable {
         return cluster.servers();
     }
 
-    public String httpAddress(int node) {
+    /** Returns the addresses of the nodes that no event has stopped or removed, or of all while every one is stopped. */
+    String runningServers() {
+        String running = shouldRun.stream().map(this::address).collect(Collectors.joining(","));
+        return running.isEmpty() ? servers() : running;
+    }
+
+public String httpAddress(int node) {
         return cluster.httpAddress(node);
     }
 
