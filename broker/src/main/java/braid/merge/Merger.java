@@ -15,6 +15,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Fencing;
@@ -452,6 +453,7 @@ public final class Merger implements PageSource {
         }
         lastPageAt = context.loop().nowMicros();
         mergers.onPage(page);
+        context.counters().tracer().mark(Point.MERGED, view.stream(), page);
         sink.onPage(page);
     }
 

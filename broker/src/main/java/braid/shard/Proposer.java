@@ -11,6 +11,8 @@ import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
+import braid.model.TraceMark.Point;
+import braid.peer.Tracer;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -45,12 +47,17 @@ final class Proposer {
     private final Shard shard;
     private final Replica replica;
     private final LeaderRounds leading;
+    private final Tracer tracer;
     private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
 
     /** By session, the last number that is proposed and not applied. It outlasts a handover that is called off. */
     private final Long2LongHashMap pending = new Long2LongHashMap(NO_NUMBER);
 
+    /** The entries that are being encoded, oldest first. Each counts on those before it being proposed as they were drafted. */
+    private final ArrayDeque<PendingEntry> drafts = new ArrayDeque<>();
+
+    /** By session, the last number in those. */
     private final Long2LongHashMap drafted = new Long2LongHashMap(NO_NUMBER);
 
     /** The dates that are proposed and not applied. */
@@ -95,6 +102,7 @@ final class Proposer {
         this.shard = shard;
         this.replica = shard.replica();
         this.leading = leading;
+        this.tracer = leading.context.counters().tracer();
     }
 
     long gatheredBytes() {
@@ -103,7 +111,7 @@ final class Proposer {
 
     /** Takes a batch for a coming entry, or throws if it must come again later. */
     void add(Link sender, Batch batch) {
-        Write write = new Write(sender, batch);
+        Write write = new Write(sender, batch, tracer.now());
         if (refuseIfLate(write)) {
             return;
         }
@@ -139,7 +147,7 @@ final class Proposer {
         if (!replica.isLeader()) {
             abandonGathered();
         }
-        if (!entryWanted && gathered.isEmpty()) {
+        if (gathered.isEmpty() && (!entryWanted || !drafts.isEmpty())) {
             return null;
         }
         forgetEarlierTerms();
@@ -164,23 +172,29 @@ final class Proposer {
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        return new PendingEntry(
+        PendingEntry draft = new PendingEntry(
                 writes,
                 bytes,
                 pendingTerm,
                 leading.tickStamp(),
                 leading.admission(shard),
-                shard.logs().watchedBounds(),
-                leading.compressFrom(),
+                leading.formats.next(shard.logs().watchedBounds(), bytes, writes.size()),
+                leading.context.host().calculator(),
                 shard.room().kib(),
                 shard.writerRoom().mostSessionsOf(shard));
+        draft.gatheredAt = tracer.now();
+        drafts.add(draft);
+        return draft;
     }
 
+    /** Takes the encoded drafts in the order in which they were made. */
     void propose(PendingEntry draft) {
-        if (!drafted.isEmpty()) {
-            drafted.clear();
+        if (!draft.equals(drafts.peek())) {
+            return; // Its batches were gathered again.
         }
+        drafts.remove();
         if (!replica.isLeader() || replica.term() != draft.term) {
+            gatherDraftsAgain();
             refuse(draft.writes);
             return;
         }
@@ -191,18 +205,46 @@ final class Proposer {
         BraidException misdated = draft.writes.isEmpty() ? null : leading.clock.objectionTo(stamp, shard);
         if (misdated != null) {
             // Another shard's stamp has come since the batches did. It is closed without them.
+            gatherDraftsAgain();
             refuse(draft.writes, misdated);
-            leading.flushSoon(this);
             return;
+        }
+        if (draft.hasRefusedBatch()) {
+            gatherDraftsAgain();
         }
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());
+                if (drafted.get(write.batch.session()) == write.batch.number()) {
+                    drafted.remove(write.batch.session());
+                }
             }
         }
+        trace(draft, stamp);
         proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
+    }
+
+    /** Gives up the drafts that counted on one which is not proposed whole. */
+    private void gatherDraftsAgain() {
+        drafted.clear();
+        while (!drafts.isEmpty()) {
+            PendingEntry last = drafts.removeLast();
+            for (int i = last.writes.size() - 1; i >= 0; i--) {
+                gathered.addFirst(last.writes.get(i).again());
+            }
+            gatheredBytes += last.bytes;
+        }
+        leading.flushSoon(this);
+    }
+
+    private void trace(PendingEntry draft, long stamp) {
+        if (tracer.samples(stamp) && !draft.writes.isEmpty()) {
+            draft.writes.forEach(write -> tracer.mark(Point.ARRIVED, shard.id(), stamp, write.arrivedAt));
+            tracer.mark(Point.GATHERED, shard.id(), stamp, draft.gatheredAt);
+            tracer.mark(Point.ENCODED, shard.id(), stamp);
+        }
     }
 
     /** Puts the shifts that this node has heard of into the log, ahead of the first stamp that has their lead. */

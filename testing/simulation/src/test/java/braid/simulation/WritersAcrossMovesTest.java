@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -74,6 +75,56 @@ class WritersAcrossMovesTest extends Story {
         producer.verify();
         assertThat(producer.saved).hasSize(80);
         assertThat(read(ReadOptions.feed(table.name()).untilNow())).hasSize(80);
+    }
+
+    @Test
+    void aShardEndsOnlyOnceItHasThePartsThatAnIntakeOwesIt() {
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
+        producer.write(orders, keyIn(1), "value");
+        await(producer::isDone);
+        boolean[] isOwed = {false};
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof WriteProtocol.Write write
+                    && write.batches().stream().anyMatch(batch -> WriteProtocol.Batch.isPermanent(batch.session()))) {
+                isOwed[0] = true;
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        assertThat(leaderOf(1)).isNotEqualTo(leaderOf(0));
+        producer.write(orders, keyIn(1), "value");
+        world.runUntil(() -> isOwed[0]);
+
+        RangeMoves.start(cluster, List.of(1), List.of(new RangeMove.Successor(SLOTS / 2, SLOTS, List.of(0, 1, 2))));
+        pass(2);
+        assertThat(SimCluster.shardOn(leaderOf(1), 1).span().hasEnded()).isFalse();
+        network.intercept(null);
+        await(() -> RangeMoves.areDone(cluster));
+        producer.write(orders, keyIn(1), "value");
+        await(producer::isDone);
+
+        assertThat(SimCluster.shardOn(leaderOf(1), 1).span().hasEnded()).isTrue();
+        assertThat(producer.saved).hasSize(3);
+        assertThat(read(ReadOptions.feed("orders").untilNow())).hasSize(3);
+    }
+
+    @Test
+    void anHttpWriterIsToldOfARollbackToBeforeItsShardBegan() {
+        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        SimHttp http = new SimHttp(cluster, "writer");
+        String path = "POST /v1/tables/orders/changes?writer=%s&number=%d";
+        String body = "{\"key\": \"a\", \"value\": \"v\"}";
+        String id = call(http, "POST /v1/tables/orders/writers", "").required("writer").asText();
+        id = call(http, path.formatted(id, 1), body).required("writer").asText();
+        pass(1);
+        List<SimDisk> earlier = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        recut(1);
+        id = call(http, path.formatted(id, 2), body).required("writer").asText();
+
+        ROLLBACK
+
+        assertThat(SimHttp.errorIn(call(http, path.formatted(id, 3), body))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
     @Test
