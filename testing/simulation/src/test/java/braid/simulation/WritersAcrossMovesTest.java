@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.model.ErrorCode;
+import braid.testing.SimDisk;
 import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,12 +119,14 @@ class WritersAcrossMovesTest extends Story {
         String body = "{\"key\": \"a\", \"value\": \"v\"}";
         String id = call(http, "POST /v1/tables/orders/writers", "").required("writer").asText();
         id = call(http, path.formatted(id, 1), body).required("writer").asText();
-        pass(1);
-        List<SimDisk> earlier = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        List<SimDisk.Image> earlier = backUp();
         recut(1);
         id = call(http, path.formatted(id, 2), body).required("writer").asText();
 
-        ROLLBACK
+        cluster.nodes.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(node -> node.host.disk().restore(earlier.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
 
         assertThat(SimHttp.errorIn(call(http, path.formatted(id, 3), body))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
