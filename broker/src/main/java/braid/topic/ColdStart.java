@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.function.Function;
 import java.util.function.Consumer;
 import braid.shard.Inheritance;
 import braid.host.Loop;
@@ -45,8 +46,16 @@ final class ColdStart {
     /** Says that a register is older than the shard, whatever its stamp. */
     private static final Bytes INHERITED = Bytes.utf8("inherited");
 
-    /** Passes the registers on, and has a successor catch up that begins after its cold start. */
-    record Senders(Consumer<Shard> catchUp) implements Inheritance.Part {
+    /** Keeps a shard from ending while it is owed parts. It passes the registers on, and has a successor catch up that begins after its cold start. */
+    record Senders(NodeContext context, Function<Shard, Reservations> reservations) implements Inheritance.Part {
+        @Override
+        public void requireMovable(Shard shard) { reservations.apply(shard).requirePunctual(); }
+
+        /** The intakes drop their parts for a shard that is recovered in its move, and it could not ask its own. */
+        @Override
+        public CompletableFuture<?> beforeEnd(Shard shard) {
+            return shard.span().isSettled() ? reservations.apply(shard).drain() : CompletableFuture.completedFuture(null);
+        }
         @Override
         public boolean joins(String key) {
             return key.startsWith(SENDERS);
@@ -68,7 +77,7 @@ final class ColdStart {
         public void onRegisters(Shard shard, List<Register> changed) {
             if (shard.replica().isLeader()
                     && changed.stream().anyMatch(each -> joins(each.key()) && INHERITED.equals(each.value()))) {
-                catchUp.accept(shard);
+                catchUp(context, shard, reservations.apply(shard));
             }
         }
     }
