@@ -139,6 +139,11 @@ public interface Catalog {
             return other == shard || (other >= 0 && other < restored.size() && restored.get(other) != SPARED);
         }
 
+        /** Returns false for a recovery of the catalog alone. */
+        public boolean concernsAnyShard() {
+            return shard != SHARD || restored.stream().anyMatch(kept -> kept != SPARED);
+        }
+
         /** Returns the stamp up to which a shard is sure to be as it was. */
         public long keptIn(int other) {
             if (isRestore()) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.catalog.RecoveredRanges;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.SlotShards;
@@ -45,7 +46,13 @@ final class CheckpointCheck {
         }
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         older.forEach(at -> shardsOf.put(at.stream(), new BitSet()));
-        feed.keptLayouts().forEach(layout -> feed.markShards(layout, SlotShards.FOUNDING, shardsOf::get));
+        SlotShards ever = RecoveredRanges.shardsEver(catalog);
+        feed.keptLayouts().forEach(layout -> feed.markShards(layout, ever, shardsOf::get));
+        shardsOf.forEach((stream, shards) -> {
+            if (stream >= 0 && stream < feed.homes().size()) {
+                ever.forEachIn(feed.homeSlot(stream), feed.homeSlot(stream) + 1, (home, from, to) -> shards.set(home));
+            }
+        });
         return judge.confirmAll(older.stream()
                         .filter(at -> isConcerned(at, feed, shardsOf.getOrDefault(at.stream(), new BitSet())))
                         .toList())
@@ -60,7 +67,6 @@ final class CheckpointCheck {
                 .skip(at.recoveries())
                 .filter(recovery -> at.position().stamp() > recovery.stamp())
                 .anyMatch(recovery -> recovery.concerns(Catalog.SHARD)
-                        || recovery.concerns(feed.homes().get(at.stream()))
                         || shards.stream().anyMatch(recovery::concerns)
                         || recovery.stamp() < feed.horizonOf(at.stream()));
     }

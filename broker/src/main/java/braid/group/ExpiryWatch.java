@@ -1,5 +1,6 @@
 package braid.group;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -19,6 +20,8 @@ import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.StreamShares;
@@ -91,15 +94,18 @@ final class ExpiryWatch {
                         0, Math.min(group.seats().size(), feed.homes().size()))
                 .mapToObj(group::checkpoint)
                 .toList();
-        Map<Integer, BitSet> byShard = byShard(checkpoints, feed);
-        byShard.forEach((shard, streams) ->
-                checkIn(shard, feed, streams.stream().mapToObj(checkpoints::get).toList()));
+        ShardMap map = catalog.shardMap();
+        checksByShard.keySet().removeIf(shard -> map.range(shard) == null);
+        Map<Integer, BitSet> byShard = byShard(checkpoints, feed, map);
+        byShard.forEach((shard, streams) -> checkIn(
+                map, shard, feed, streams.stream().mapToObj(checkpoints::get).toList()));
 
         BitSet all = new BitSet();
         all.set(0, checkpoints.size());
-        addByShard(feed, feed.layout(), all, byShard);
+        addByShard(feed, feed.layout(), map.now(), all, byShard);
         all.stream()
-                .forEach(stream -> byShard.computeIfAbsent(feed.homes().get(stream), home -> new BitSet())
+                .forEach(stream -> byShard.computeIfAbsent(
+                                map.now().shardAt(feed.homeSlot(stream)), home -> new BitSet())
                         .set(stream));
         dependents = byShard;
     }
@@ -111,7 +117,8 @@ final class ExpiryWatch {
                 .filter(at -> at.stream() < feed.homes().size())
                 .forEach(at -> byStream.put(at.stream(), at));
         List<CompletableFuture<Boolean>> checks = new ArrayList<>();
-        byShard(byStream.values(), feed)
+        ShardMap map = catalog.shardMap();
+        byShard(byStream.values(), feed, map)
                 .forEach((shard, streams) -> checks.add(trims.trimmedNow(shard)
                         .thenCompose(trimmed -> trimmed.through() == Stamps.NONE
                                 ? completedFuture(true)
@@ -120,6 +127,7 @@ final class ExpiryWatch {
                                         PATIENCE_MICROS,
                                         checkBelow(
                                                         trimmed,
+                                                        map,
                                                         shard,
                                                         feed,
                                                         streams.stream()
@@ -130,12 +138,22 @@ final class ExpiryWatch {
         return Futures.all(checks);
     }
 
-    private static Map<Integer, BitSet> byShard(Collection<Cursor> checkpoints, Feed feed) {
+    /** Returns, by shard, the streams that have yet to read it. */
+    private static Map<Integer, BitSet> byShard(Collection<Cursor> checkpoints, Feed feed, ShardMap map) {
         Map<Long, BitSet> byLayout = new TreeMap<>();
         checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet())
                 .set(at.stream()));
         Map<Integer, BitSet> byShard = new TreeMap<>();
-        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
+        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), map, streams, byShard));
+        byShard.forEach((shard, streams) -> {
+            ShardRange range = requireNonNull(map.range(shard));
+            if (!range.isOpen()) {
+                checkpoints.stream()
+                        .filter(at -> at.position().completeStamp() >= range.until())
+                        .forEach(at -> streams.clear(at.stream()));
+            }
+        });
+        byShard.values().removeIf(BitSet::isEmpty);
         return byShard;
     }
 
@@ -165,18 +183,19 @@ final class ExpiryWatch {
     }
 
     /** Each shard has its own questions, so one that is down hides no other's answer. The next round asks it again. */
-    private void checkIn(int shard, Feed feed, List<Cursor> checkpoints) {
+    private void checkIn(ShardMap map, int shard, Feed feed, List<Cursor> checkpoints) {
         if (shardsBeingAsked.get(shard)) {
             return;
         }
         shardsBeingAsked.set(shard);
         CompletableFuture<Void> checked =
-                trims.trimmedThrough(shard).thenCompose(trimmed -> checkBelow(trimmed, shard, feed, checkpoints));
+                trims.trimmedThrough(shard).thenCompose(trimmed -> checkBelow(trimmed, map, shard, feed, checkpoints));
         RequestBoundary.run(
                 loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
     }
 
-    private CompletableFuture<Void> checkBelow(Trimmed trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
+    private CompletableFuture<Void> checkBelow(
+            Trimmed trimmed, ShardMap map, int shard, Feed feed, List<Cursor> checkpoints) {
         int recoveries = catalog.recoveries().size();
         Map<Integer, Check> checks = checksByShard.compute(
                         shard,
@@ -195,13 +214,13 @@ final class ExpiryWatch {
                 unchecked.add(at);
             }
         }
-        CompletableFuture<Void> asked = ask(shard, feed, unchecked);
+        CompletableFuture<Void> asked = ask(map, shard, feed, unchecked);
         unchecked.forEach(at -> checks.put(at.stream(), new Check(at, asked)));
         awaited.add(asked);
         return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> ask(int shard, Feed feed, List<Cursor> checkpoints) {
+    private CompletableFuture<Void> ask(ShardMap map, int shard, Feed feed, List<Cursor> checkpoints) {
         if (checkpoints.isEmpty()) {
             return completedFuture(null);
         }
@@ -209,7 +228,7 @@ final class ExpiryWatch {
                 checkpoints.size(), Math.max(1, RANGES_A_MESSAGE / feed.tables().size()));
         StreamShares shares = new StreamShares(feed);
         List<Unread> batch = checkpoints.subList(0, count).stream()
-                .map(at -> unreadAfter(at, shard, feed, shares))
+                .map(at -> unreadAfter(at, map, shard, feed, shares))
                 .toList();
         int recoveries = catalog.recoveries().size();
         return leaders.call(new FindExpired(shard, batch))
@@ -221,7 +240,7 @@ final class ExpiryWatch {
                                 refusals.put(at.stream(), new Refusal(at, recoveries, each.failure()));
                             }
                         }))
-                .thenCompose(noted -> ask(shard, feed, checkpoints.subList(count, checkpoints.size())));
+                .thenCompose(noted -> ask(map, shard, feed, checkpoints.subList(count, checkpoints.size())));
     }
 
     /** What was trimmed may belong to a partition that the stream gave away in a move that is not known here yet. */
@@ -234,15 +253,14 @@ final class ExpiryWatch {
         });
     }
 
-    private Unread unreadAfter(Cursor at, int shard, Feed feed, StreamShares shares) {
+    private Unread unreadAfter(Cursor at, ShardMap map, int shard, Feed feed, StreamShares shares) {
         Layout layout = layoutAfter(at, feed);
         HandOff next = handOffs.of(feed)
                 .next(at.stream(), Position.passed(at.position().completeStamp()));
         return new Unread(
-                Objects.requireNonNull(shares.of(at.stream(), layout, SlotShards.FOUNDING)
-                                .get(shard))
+                Objects.requireNonNull(shares.of(at.stream(), layout, map).get(shard))
                         .partitions(),
-                at.position(),
+                map.startIn(shard, at.position()),
                 at.lineage().earliestAt(),
                 new Stretch(
                         View.of(feed, at.stream()), layout.version(), next == null ? Long.MAX_VALUE : next.stamp()));
@@ -253,11 +271,12 @@ final class ExpiryWatch {
         return feed.layoutAt(checkpoint.position().completeStamp() + 1);
     }
 
-    private static void addByShard(Feed feed, Layout layout, BitSet streams, Map<Integer, BitSet> byShard) {
+    private static void addByShard(
+            Feed feed, Layout layout, SlotShards owners, BitSet streams, Map<Integer, BitSet> byShard) {
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         feed.markShards(
                 layout,
-                SlotShards.FOUNDING,
+                owners,
                 stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
         shardsOf.forEach((stream, shards) -> shards.stream()
                 .forEach(shard ->

@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
@@ -165,9 +166,10 @@ final class LagMeter {
                 .thenCompose(feed -> {
                     Cursor cursor = stream.cursor();
                     Place place = new Place(feed.identity(), stream.stream(), cursor, stream.offset());
-                    return cursor != null
-                            ? lagAfterCursor(place, cursor, feed, step)
-                            : lagAfterOffset(place, stream.owedFromMillis(), feed, step);
+                    return context.leaders()
+                            .acrossMoves(map -> cursor != null
+                                    ? lagAfterCursor(place, cursor, feed, map, step)
+                                    : lagAfterOffset(place, stream.owedFromMillis(), feed, map, step));
                 })
                 .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
                         ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
@@ -175,7 +177,7 @@ final class LagMeter {
                 .thenApply(stream::with);
     }
 
-    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed, Step step) {
+    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed, ShardMap map, Step step) {
         if (cursor.feedIdentity() != feed.identity()) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
@@ -184,9 +186,10 @@ final class LagMeter {
             return CompletableFuture.failedFuture(
                     feed.behindHorizon(cursor.stream(), context.catalog().dates()));
         }
-        List<CountMatching> ahead = stretches.after(cursor, feed);
+        List<CountMatching> ahead = stretches.after(cursor, feed, map);
         step.counts += ahead.size();
-        boolean isShort = ahead.stream().map(CountMatching::stretch).distinct().count() <= FEW_STRETCHES;
+        boolean isShort =
+                ahead.stream().map(part -> part.stretch().layout()).distinct().count() <= FEW_STRETCHES;
         return countEach(ahead, new ArrayList<>(), isShort ? Long.MAX_VALUE : step.deadline)
                 .thenCompose(counts -> {
                     OptionalInt first = IntStream.range(0, counts.size())
@@ -197,7 +200,7 @@ final class LagMeter {
                     }
                     Stretch withOldest = ahead.get(first.getAsInt()).stretch();
                     List<CountMatching> parts = ahead.stream()
-                            .filter(part -> part.stretch().equals(withOldest))
+                            .filter(part -> part.stretch().layout() == withOldest.layout())
                             .toList();
                     long changes = counts.stream().mapToLong(Long::longValue).sum();
                     return oldestAfter(place, done.completeStamp(), through -> countThrough(through, parts))
@@ -235,41 +238,47 @@ final class LagMeter {
     }
 
     Set<Integer> shardsOf(Feed feed, int stream) {
-        return stretches.shardsOf(feed, stream);
+        return stretches.shardsOf(feed, stream, context.catalog().shardMap());
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
-    private CompletableFuture<Lag> lagAfterOffset(Place place, long owedFromMillis, Feed feed, Step step) {
+    private CompletableFuture<Lag> lagAfterOffset(
+            Place place, long owedFromMillis, Feed feed, ShardMap map, Step step) {
         if (place.offset < 0 && owedFromMillis == 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
-        Map<Integer, PartitionSet> partitions =
-                feed.partitionsOf(place.stream, feed.layouts().get(0), SlotShards.FOUNDING);
-        step.counts += partitions.size();
+        step.counts += partitionsOf(place, feed, map.now()).size();
         if (place.offset < 0) {
-            List<CompletableFuture<Long>> older = new ArrayList<>();
-            partitions.forEach(
-                    (shard, set) -> older.add(count(shard, set, Stamps.ofMillis(owedFromMillis) - 1, Stamps.NONE)));
+
             // A negative place is apart from every offset's.
-            return sum(older)
+            return countAt(Stamps.ofMillis(owedFromMillis) - 1, place, feed, map)
                     .thenCompose(before ->
-                            lagAfter(before, new Place(place.feedIdentity, place.stream, null, ~before), partitions));
+                            lagAfter(before, new Place(place.feedIdentity, place.stream, null, ~before), feed, map));
         }
-        OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
+        OffsetBases bases = OffsetBases.of(context.catalog(), feed, place.stream);
         CompletableFuture<Long> position = bases.last() == 0
                 ? CompletableFuture.completedFuture(place.offset)
                 : context.peers()
                         .call(context.self(), new FindOffset(feed.id(), place.stream, Goal.RECENT, 0))
                         .thenApply(end -> Numbering.of(end).positionOf(place.offset));
-        return position.thenCompose(processed -> lagAfter(processed, place, partitions));
+        return position.thenCompose(processed -> lagAfter(processed, place, feed, map));
     }
 
-    private CompletableFuture<Lag> lagAfter(long processed, Place place, Map<Integer, PartitionSet> partitions) {
-        LongFunction<CompletableFuture<Long>> unprocessed = through -> {
-            List<CompletableFuture<Long>> parts = new ArrayList<>();
-            partitions.forEach((shard, set) -> parts.add(count(shard, set, through, Stamps.NONE)));
-            return sum(parts).thenApply(changes -> changes - processed);
-        };
+    private static Map<Integer, PartitionSet> partitionsOf(Place place, Feed feed, SlotShards owners) {
+        return feed.partitionsOf(place.stream, feed.layouts().get(0), owners);
+    }
+
+    /** Counts a Kafka partition's changes up to a stamp. */
+    private CompletableFuture<Long> countAt(long stamp, Place place, Feed feed, ShardMap map) {
+        List<CompletableFuture<Long>> parts = new ArrayList<>();
+        partitionsOf(place, feed, map.at(stamp))
+                .forEach((shard, set) -> parts.add(count(shard, set, stamp, Stamps.NONE)));
+        return sum(parts);
+    }
+
+    private CompletableFuture<Lag> lagAfter(long processed, Place place, Feed feed, ShardMap map) {
+        LongFunction<CompletableFuture<Long>> unprocessed =
+                through -> countAt(through, place, feed, map).thenApply(changes -> changes - processed);
         return unprocessed.apply(NOW).thenCompose(changes -> {
             if (changes < 0) {
                 return Futures.refused(
@@ -278,7 +287,7 @@ final class LagMeter {
             return changes == 0
                     ? CompletableFuture.completedFuture(Lag.NONE)
                     : oldestAfter(place, Stamps.NONE, unprocessed)
-                            .thenCompose(oldest -> requireKept(oldest, partitions, unprocessed)
+                            .thenCompose(oldest -> requireKept(oldest, partitionsOf(place, feed, map), unprocessed)
                                     .thenApply(kept -> lagSince(oldest, changes)));
         });
     }

@@ -12,7 +12,6 @@ import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.LogPoint;
-import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
@@ -63,12 +62,14 @@ final class Losses {
      * {@link #groupsLostAfter}, whatever the clocks show. A group that is made anew after a given stamp needs no such bound.
      */
     CompletableFuture<?> closeFeed(Shard shard, Feed feed) {
-        BitSet shards = new BitSet();
-        feed.markShards(feed.layout(), SlotShards.FOUNDING, stream -> shards);
-        return Futures.all(shards.stream()
-                .filter(other -> other != shard.id())
-                .mapToObj(other -> context.leaders().call(new ClosePast(other, shard.closedStamp())))
-                .toList());
+        return context.leaders().acrossMoves(map -> {
+            BitSet shards = new BitSet();
+            feed.markShards(feed.layout(), map.now(), stream -> shards);
+            return Futures.all(shards.stream()
+                    .filter(other -> other != shard.id())
+                    .mapToObj(other -> context.leaders().call(new ClosePast(other, shard.closedStamp())))
+                    .toList());
+        });
     }
 
     CompletableFuture<Void> check(List<Cursor> given) {

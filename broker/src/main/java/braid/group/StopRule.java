@@ -2,12 +2,12 @@ package braid.group;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.catalog.RecoveredRanges;
 import braid.group.UncommittedWork.Abandoned;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
-import braid.model.SlotShards;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -160,7 +160,7 @@ final class StopRule {
         List<Recovery> sinceAbandoned = abandoned == null ? List.of() : lossesAfter(abandoned.lastRecovery());
         BitSet shards = new BitSet();
         (feed != null ? Stream.of(feed) : topicsOf(group))
-                .forEach(each -> each.markShards(each.layout(), SlotShards.FOUNDING, stream -> shards));
+                .forEach(each -> each.markShards(each.layout(), RecoveredRanges.shardsEver(catalog), stream -> shards));
         for (Recovery loss : uncleared) {
             long kept = shards.stream()
                     .filter(loss::concerns)

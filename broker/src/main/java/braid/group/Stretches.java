@@ -1,11 +1,13 @@
 package braid.group;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOffIndex;
 import braid.model.Layout;
 import braid.model.Position;
-import braid.model.SlotShards;
+import braid.model.ShardMap;
 import braid.model.StreamShares;
 import braid.model.View;
 import braid.shard.ShardProtocol.CountMatching;
@@ -24,7 +26,7 @@ final class Stretches {
     private @Nullable HandOffIndex handOffs;
 
     /** Returns a count for each shard of each stretch after a cursor, oldest first. The last stretch has no end. */
-    List<CountMatching> after(Cursor cursor, Feed feed) {
+    List<CountMatching> after(Cursor cursor, Feed feed, ShardMap map) {
         List<Layout> layouts = feed.keptLayouts();
         HandOffIndex index = handOffsOf(feed);
         Position done = cursor.position();
@@ -37,24 +39,27 @@ final class Stretches {
             long end = next < layouts.size() ? layouts.get(next).since() : Long.MAX_VALUE;
             Position from = done.stamp() > since ? done : Position.passed(since);
             if (from.completeStamp() < end) {
-                Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
-                sharesOf(feed)
-                        .of(cursor.stream(), layout, SlotShards.FOUNDING)
-                        .forEach((shard, share) -> ahead.add(new CountMatching(
+                sharesOf(feed).of(cursor.stream(), layout, map).forEach((shard, share) -> {
+                    Position start = map.startIn(shard, from);
+                    long last = Math.min(end, requireNonNull(map.range(shard)).until());
+                    if (start.completeStamp() < last) {
+                        ahead.add(new CountMatching(
                                 shard,
                                 share.partitions(),
                                 share.prefixes(),
-                                from,
+                                start,
                                 cursor.lineage().earliestAt(),
-                                stretch)));
+                                new Stretch(View.of(feed, cursor.stream()), layout.version(), last)));
+                    }
+                });
             }
         }
         return ahead;
     }
 
     /** Returns the shards from which a stream has its changes now. */
-    Set<Integer> shardsOf(Feed feed, int stream) {
-        return sharesOf(feed).of(stream, feed.layout(), SlotShards.FOUNDING).keySet();
+    Set<Integer> shardsOf(Feed feed, int stream, ShardMap map) {
+        return sharesOf(feed).of(stream, feed.layout(), map).keySet();
     }
 
     private StreamShares sharesOf(Feed feed) {

@@ -23,6 +23,7 @@ import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.shard.Fences;
+import braid.shard.MoveProtocol.CloseLog;
 import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FindEnd;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the stamps that "earliest", "latest" and times stand for. */
@@ -84,38 +86,44 @@ public final class Locator {
                 .distinct()
                 .map(stream -> viewOf(feed, stream, request))
                 .toList();
+        return context.leaders().acrossMoves(map -> locateIn(feed, map, views, request));
+    }
+
+    private CompletableFuture<Located> locateIn(Feed feed, ShardMap map, List<View> views, Locate request) {
+        SlotShards owners = request.edge() == Edge.EARLIEST ? map : map.now();
         BitSet shards = new BitSet();
         for (Layout layout : layoutsFor(feed, request)) {
-            if (shards.cardinality() < feed.shards()) {
-                markShards(feed, views, layout, stream -> shards);
+            if (shards.cardinality() < map.ranges().size()) {
+                markShards(feed, owners, views, layout, stream -> shards);
             }
         }
         if (request.streams().isEmpty()) {
-            feed.homes().forEach(shards::set);
+            IntStream.range(0, feed.homes().size()).forEach(stream -> markHome(feed.homeSlot(stream), owners, shards));
         }
         return switch (request.edge()) {
-            case EARLIEST -> earliest(feed, views, shards);
-            case LATEST -> latest(feed, views, shards, request);
+            case EARLIEST -> earliest(feed, map, views, shards);
+            case LATEST -> latest(feed, map, views, shards, request);
             case TIME, AGE ->
                 context.clock()
                         .compare()
                         .thenCompose(now -> byTime(
                                 request,
-                                datesOf(feed, views, shards),
+                                datesOf(feed, map, views, shards),
                                 now,
-                                () -> latest(feed, views, shards, request)));
+                                () -> latest(feed, map, views, shards, request)));
         };
     }
 
-    /** A stream that has moved has changes in other shards. Without a shift a time has its least stamp, so those may be down. */
-    private CompletableFuture<Map<Integer, Dates>> datesOf(Feed feed, List<View> views, BitSet shards) {
+    /** A stream that has moved, or whose shards have, has changes in other shards. Without a shift a time has its least stamp, so those may be down. */
+    private CompletableFuture<Map<Integer, Dates>> datesOf(Feed feed, ShardMap map, List<View> views, BitSet shards) {
         return ShardDates.of(context, shards.stream().boxed().toList()).thenCompose(present -> {
-            boolean hasMoved = feed.layouts().size() > 1 && views.stream().anyMatch(View::followsLayouts);
+            boolean hasMoved = (feed.layouts().size() > 1 && views.stream().anyMatch(View::followsLayouts))
+                    || map.ranges().size() > map.now().shards().size();
             if (!hasMoved || context.catalog().dates().shifts().isEmpty()) {
                 return completedFuture(present);
             }
             BitSet all = new BitSet();
-            feed.markShards(feed.layout(), SlotShards.FOUNDING, stream -> all);
+            feed.markShards(feed.layout(), map, stream -> all);
             return ShardDates.of(context, all.stream().boxed().toList());
         });
     }
@@ -167,25 +175,27 @@ public final class Locator {
      * Shards are trimmed to different stamps, so the earliest is no position. The reader starts before everything, and
      * each shard leaves out what it had given up at one common stamp.
      */
-    private CompletableFuture<Located> earliest(Feed feed, List<View> views, BitSet shards) {
+    private CompletableFuture<Located> earliest(Feed feed, ShardMap map, List<View> views, BitSet shards) {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
         PartitionSet tables = feed.allPartitions();
         return highest(shards, shard -> new FixStart(shard, tables)).thenCompose(stamp -> {
             CompletableFuture<Long> trimmed = stamp == Stamps.NONE
                     ? completedFuture(Stamps.NONE)
-                    : closePast(stamp, feed, views, shards).thenCompose(epochs -> findTrim(stamp, feed, views, shards));
+                    : closePast(stamp, feed, map, views, shards)
+                            .thenCompose(epochs -> findTrim(stamp, feed, map, views, shards));
             return trimmed.thenApply(
                     last -> new Located(start, 0, stamp, List.of(), Math.max(last, lastInDroppedLayouts(feed, views))));
         });
     }
 
     /** Returns the stamp up to which a start at the earliest lacks changes of the views' partitions, or 0. */
-    private CompletableFuture<Long> findTrim(long earliestAt, Feed feed, List<View> views, BitSet shards) {
+    private CompletableFuture<Long> findTrim(
+            long earliestAt, Feed feed, ShardMap map, List<View> views, BitSet shards) {
         Map<Integer, List<PartitionSet>> byShard = new HashMap<>();
         for (View view : views) {
             for (Layout layout :
                     view.followsLayouts() ? feed.keptLayouts() : feed.layouts().subList(0, 1)) {
-                feed.partitionsOf(view.stream(), layout, SlotShards.FOUNDING)
+                feed.partitionsOf(view.stream(), layout, map)
                         .forEach((shard, set) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
                                 .add(set));
             }
@@ -209,15 +219,17 @@ public final class Locator {
      * Takes the highest stamp of all the shards, then closes them all just past it. So later writes come above it, and
      * the streams that are being read already can move past the new reader's start, and take it in.
      */
-    private CompletableFuture<Located> latest(Feed feed, List<View> views, BitSet shards, Locate request) {
+    private CompletableFuture<Located> latest(
+            Feed feed, ShardMap map, List<View> views, BitSet shards, Locate request) {
         boolean hasMoved = !request.firstLayout() && feed.layouts().size() > 1;
         return highest(shards, FindEnd::new)
                 .thenApply(stamp -> hasMoved ? Math.max(stamp, feed.layout().since() + 1) : stamp)
-                .thenCompose(stamp -> closePast(stamp, feed, views, shards).thenApply(epochs -> {
+                .thenCompose(stamp -> closePast(stamp, feed, map, views, shards).thenApply(epochs -> {
                     Map<Integer, BitSet> merged = new HashMap<>();
                     views.forEach(view -> merged.put(view.stream(), new BitSet()));
                     markShards(
                             feed,
+                            map.now(),
                             views,
                             views.get(0).layoutAt(feed, stamp),
                             stream -> requireNonNull(merged.get(stream)));
@@ -238,24 +250,29 @@ public final class Locator {
     }
 
     /** Closes every shard that the views can have up to a stamp, and returns their epochs there. */
-    private CompletableFuture<Map<Integer, Integer>> closePast(long stamp, Feed feed, List<View> views, BitSet shards) {
+    private CompletableFuture<Map<Integer, Integer>> closePast(
+            long stamp, Feed feed, ShardMap map, List<View> views, BitSet shards) {
         Map<Integer, Integer> epochs = new HashMap<>();
         return Futures.all(shards.stream()
-                        .mapToObj(shard -> context.leaders()
-                                .call(new ClosePast(shard, stamp))
-                                .thenAccept(epoch -> epochs.put(shard, epoch.id())))
+                        .mapToObj(shard -> map.isOpen(shard)
+                                ? context.leaders()
+                                        .call(new ClosePast(shard, stamp))
+                                        .thenAccept(epoch -> epochs.put(shard, epoch.id()))
+                                : context.leaders()
+                                        .call(new CloseLog(shard, stamp + 1))
+                                        .thenRun(() -> {}))
                         .toList())
                 .thenCompose(closed -> Futures.all(views.stream()
                         .filter(View::followsLayouts)
-                        .map(view -> requireNoUnknownMove(feed, view.stream()))
+                        .map(view -> requireNoUnknownMove(feed, map, view.stream()))
                         .toList()))
                 .thenApply(checked -> epochs);
     }
 
     /** A move that this node has not heard of could have given the stream a shard that was not closed. */
-    private CompletableFuture<Boolean> requireNoUnknownMove(Feed feed, int stream) {
+    private CompletableFuture<Boolean> requireNoUnknownMove(Feed feed, ShardMap map, int stream) {
         return context.leaders()
-                .call(new ReadRegisters(feed.homes().get(stream), Fences.prefix(feed.id(), stream)))
+                .call(new ReadRegisters(map.now().shardAt(feed.homeSlot(stream)), Fences.prefix(feed.id(), stream)))
                 .thenApply(fences -> {
                     if (Fences.limit(fences.registers(), feed.settled()) != Fences.NO_LIMIT) {
                         throw new BraidException(ErrorCode.BUSY, "Stream " + stream + " is in the middle of a move.");
@@ -272,24 +289,29 @@ public final class Locator {
                         replies.stream().mapToLong(Stamped::stamp).max().orElse(Stamps.NONE));
     }
 
+    private static void markHome(long slot, SlotShards owners, BitSet shards) {
+        owners.forEachIn(slot, slot + 1, (shard, from, to) -> shards.set(shard));
+    }
+
     private static View viewOf(Feed feed, int stream, Locate request) {
         return new View(feed.id(), feed.identity(), stream, request.firstLayout());
     }
 
     /** Marks the shards of {@link View#partitionsAt} for many views at once. */
-    private static void markShards(Feed feed, List<View> views, Layout layout, IntFunction<BitSet> shardsOf) {
+    private static void markShards(
+            Feed feed, SlotShards owners, List<View> views, Layout layout, IntFunction<BitSet> shardsOf) {
         BitSet wanted = new BitSet();
         for (View view : views) {
             BitSet shards = shardsOf.apply(view.stream());
             if (view.stream() >= 0) {
                 wanted.set(view.stream());
-                shards.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
+                markHome(feed.homeSlot(view.stream()), owners, shards);
             } else if (view.stream() == View.WHOLE_FEED) {
-                feed.markShards(layout, SlotShards.FOUNDING, stream -> shards);
+                feed.markShards(layout, owners, stream -> shards);
             } else {
-                shards.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
+                feed.partitionsOf(view.stream(), layout, owners).keySet().forEach(shards::set);
             }
         }
-        feed.markShards(layout, SlotShards.FOUNDING, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
+        feed.markShards(layout, owners, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
     }
 }

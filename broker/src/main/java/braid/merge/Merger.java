@@ -10,10 +10,13 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Lineage;
+import braid.model.Owners;
 import braid.model.Page;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.TraceMark.Point;
 import braid.model.View;
@@ -28,6 +31,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * the others to close only when it holds a change that has to wait for them.
  *
  * <p>It works on one stretch of the stream at a time, from one hand-off to the next, in which the partitions stay the
- * same. The home shard's fence keeps it from running past a hand-off that it has not heard of.
+ * same. The home shard's fence keeps it from running past a hand-off that it has not heard of. A stretch also ends where one of its
+ * shards does, which readers do not notice. An ended shard lets no merger pass that stamp.
  */
 public final class Merger implements PageSource {
     /** How much credit the shards have, by how much the node's {@link CreditBudget} could spare. */
@@ -89,6 +94,14 @@ public final class Merger implements PageSource {
     private Feed feed;
     private @Nullable HandOff handOff;
     private long lastHandOff;
+
+    /** The shards of the subscriptions, as the map had them when those were opened. */
+    private List<ShardRange> ranges = List.of();
+
+    private ShardMap shardMap = ShardMap.NONE;
+
+    /** The first stamp at which one of those shards ends. */
+    private long shardsEnd = ShardRange.OPEN;
 
     /** Whether a worker has the next page. A new stretch drops that page, and starts from {@link #position}. */
     private boolean packing;
@@ -162,6 +175,23 @@ public final class Merger implements PageSource {
     /** Returns how much it holds of what it has claimed. */
     long surplusBytes() {
         return Math.min(readAhead.bytes(), heldBytes());
+    }
+
+    /** Starts anew if one of its shards has ended, or is gone. */
+    void onShardsMoved() {
+        shardMap = context.catalog().shardMap();
+        if (closed || ranges.stream().allMatch(range -> range.equals(shardMap.range(range.shard())))) {
+            return;
+        }
+        boolean hasPassedAnEnd = ranges.stream()
+                .map(range -> shardMap.range(range.shard()))
+                .anyMatch(now -> now != null && now.until() < position.stamp());
+        if (hasPassedAnEnd && lineage.hasEpoch()) {
+            // A recovery had lost that end. Whether a reader has missed anything depends on its cursor.
+            fail(new BraidException(ErrorCode.UNAVAILABLE, "A move of partitions that was lost is back on record."));
+        } else {
+            startStretch();
+        }
     }
 
     /** Takes up the outcome of a proposal, and returns whether there was one. */
@@ -254,19 +284,21 @@ public final class Merger implements PageSource {
     }
 
     private void openSubscriptions() {
-        SortedMap<Integer, PartitionSet> partitions =
-                view.partitionsAt(feed, context.catalog().shardMap(), end());
+        shardMap = context.catalog().shardMap();
+        Owners owners = shardMap.at(position.completeStamp() + 1);
+        SortedMap<Integer, PartitionSet> partitions = view.partitionsIn(feed, view.layoutAt(feed, end()), owners);
         lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
+        ranges = partitions.keySet().stream()
+                .map(shard -> requireNonNull(shardMap.range(shard)))
+                .toList();
+        shardsEnd = ranges.stream().mapToLong(ShardRange::until).reduce(ShardRange.OPEN, Math::min);
         long earliestAt = lineage.at(position).earliestAt();
         int shards = partitions.size();
         int window = (claimMore(shards) ? grant : Grant.BARE).window(shards);
         Stretch stretch =
                 new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
         partitions.forEach((shard, set) -> {
-            Fencing fencing = view.followsLayouts()
-                            && shard
-                                    == view.homeIn(
-                                            feed, context.catalog().shardMap().now())
+            Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed, owners)
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
                     : null;
             ShardSubscription subscription = new ShardSubscription(
@@ -310,6 +342,10 @@ public final class Merger implements PageSource {
                 }
                 return;
             }
+            if (position.completeStamp() >= shardsEnd) {
+                startStretch();
+                return;
+            }
             if (subscriptions.isEmpty() && isBeforeHorizon()) {
                 emit(Page.of(position, Position.endOf(end()), lineage.withEpoch(Lineage.UNKNOWN_EPOCH), List.of()));
                 continue;
@@ -317,7 +353,9 @@ public final class Merger implements PageSource {
             if (ready.isEmpty() && !merge()) {
                 return;
             }
-            int startEpoch = lineage.hasEpoch() || mayBeAtHandOff() ? Lineage.UNKNOWN_EPOCH : epochAt(position.stamp());
+            int startEpoch = lineage.hasEpoch() || mayBeAtHandOff() || isAtEndOfShard()
+                    ? Lineage.UNKNOWN_EPOCH
+                    : epochAt(position.stamp());
             if (startEpoch != Lineage.UNKNOWN_EPOCH) {
                 emit(Page.at(
                         position, lineage.withEpoch(startEpoch))); // Cursors at the start are checked against this.
@@ -340,7 +378,7 @@ public final class Merger implements PageSource {
             return false;
         }
         long through = end();
-        long needed = handOff == null ? Stamps.NONE : through;
+        long needed = through == Long.MAX_VALUE ? Stamps.NONE : through;
         for (ShardSubscription subscription : subscriptions) {
             if (!subscription.hasAnswered()) {
                 return false;
@@ -427,11 +465,12 @@ public final class Merger implements PageSource {
     }
 
     private ChangeDates datesOf(long first, long last) {
-        List<Dates.Shift> usual = subscriptions.get(0).datesOf(first, last).shifts();
+        List<Dates.Shift> usual =
+                subscriptions.get(0).datesOf(ranges.get(0), first, last).shifts();
         return new ChangeDates(
                 usual,
-                subscriptions.stream()
-                        .map(subscription -> subscription.datesOf(first, last))
+                IntStream.range(0, subscriptions.size())
+                        .mapToObj(i -> subscriptions.get(i).datesOf(ranges.get(i), first, last))
                         .filter(own -> !own.shifts().equals(usual))
                         .toList());
     }
@@ -459,7 +498,7 @@ public final class Merger implements PageSource {
 
     /** Returns the last stamp of this stretch. */
     private long end() {
-        return handOff == null ? Long.MAX_VALUE : handOff.stamp();
+        return handOff == null ? shardsEnd : Math.min(shardsEnd, handOff.stamp());
     }
 
     /** The stream had no change up to its next hand-off then, and which shards it had is forgotten. */
@@ -473,7 +512,12 @@ public final class Merger implements PageSource {
 
     private int epochAt(long stamp) {
         int[] epochs = new int[subscriptions.size()];
-        Arrays.setAll(epochs, i -> (int) subscriptions.get(i).epochs().at(stamp).value());
+        Arrays.setAll(
+                epochs,
+                i -> stamp <= ranges.get(i).since()
+                                && shardMap.standsIn(ranges.get(i).shard(), stamp)
+                        ? Lineage.UNKNOWN_EPOCH
+                        : (int) subscriptions.get(i).epochs().at(stamp).value());
         return Lineage.withHandOff(Lineage.sum(epochs), lastHandOff);
     }
 
@@ -489,6 +533,11 @@ public final class Merger implements PageSource {
                         || stamp == feed.horizonOf(view.stream()));
     }
 
+    /** The epoch there is that of the ended shard. */
+    private boolean isAtEndOfShard() {
+        return position.stamp() == position.completeStamp() && shardMap.hasEndAt(position.stamp());
+    }
+
     private long endOfEpochAt(long stamp) {
         long end = Long.MAX_VALUE;
         for (ShardSubscription subscription : subscriptions) {
@@ -500,6 +549,8 @@ public final class Merger implements PageSource {
     private void dropSubscriptions() {
         subscriptions.forEach(ShardSubscription::close);
         subscriptions.clear();
+        ranges = List.of();
+        shardsEnd = ShardRange.OPEN;
         ready.clear();
         largeEntries.clear();
         readAhead.clear();

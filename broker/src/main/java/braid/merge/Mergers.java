@@ -44,6 +44,7 @@ public final class Mergers {
                         (link, news) -> incomingSubscriptions.with(
                                 link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
+        context.catalog().onShardsMoved(() -> List.copyOf(running).forEach(Merger::onShardsMoved));
         context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::onHeartbeat));
         context.counters().add("mergers", running::size);
         context.counters()

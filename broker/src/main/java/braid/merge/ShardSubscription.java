@@ -7,6 +7,7 @@ import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
@@ -61,8 +62,8 @@ final class ShardSubscription extends IncomingSubscription {
     }
 
     /** Returns the shifts that date those of the changes that have come whose stamps are in a range. */
-    ChangeDates.OfShard datesOf(long first, long last) {
-        return new ChangeDates.OfShard(interest.shard(), last, Dates.between(shifts, first - 1, last));
+    ChangeDates.OfShard datesOf(ShardRange slots, long first, long last) {
+        return new ChangeDates.OfShard(interest.shard(), last, Dates.between(shifts, first - 1, last), slots);
     }
 
     /** Returns the stamp of the last piece that waits here or in the shard, or {@link Stamps#NONE}. */

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Says when clients would be better served by another node: this one is cut from the majority of some shard, and either
@@ -127,7 +126,7 @@ public final class IsolationCheck {
             return List.of();
         }
         Catalog catalog = context.catalog();
-        return IntStream.range(0, catalog.foundingShards())
+        return catalog.shardIds().stream()
                 .filter(shard -> {
                     List<Integer> replicas = catalog.replicasOf(shard);
                     return isMostOf(
@@ -135,7 +134,6 @@ public final class IsolationCheck {
                                     replicas.stream().filter(lost::contains).count())
                             && hasLostMostOf(replicas);
                 })
-                .boxed()
                 .toList();
     }
 

@@ -114,7 +114,9 @@ public final class RoundMeter {
 
     private long suiting(Load load) {
         return BatchInterval.suiting(
-                load.plus(new Load(0, 0, (int) coldPercent, 0)), catalog.foundingShards(), catalog.nodes());
+                load.plus(new Load(0, 0, (int) coldPercent, 0)),
+                catalog.shardMap().now().shards().size(),
+                catalog.nodes());
     }
 
     private void measure() {

@@ -241,6 +241,7 @@ public final class Retention {
             return given.isPresent()
                     ? shard.logs()
                             .earliest(request.partitions())
+                            .thenApply(shard.span()::unlessInherited)
                             .thenApply(trimmed -> new Stamped(Math.max(trimmed, given.getAsLong())))
                     : lastingEarliest(shard, new LastingEarliest(shard.id(), request.partitions(), 0))
                             .thenApply(present -> new Stamped(present.through()));
@@ -271,7 +272,8 @@ public final class Retention {
     /** Finds for each part the stamp of its last change that is trimmed, or that of a coming trim which takes more. */
     private static CompletableFuture<Map<Alike, Long>> lastChanges(Shard shard, List<Alike> parts, TableStamps going) {
         return Futures.all(parts.stream()
-                        .map(part -> KeptChanges.earliestAfter(going, shard.logs(), part.partitions))
+                        .map(part -> KeptChanges.earliestAfter(going, shard.logs(), part.partitions)
+                                .thenApply(shard.span()::unlessInherited))
                         .toList())
                 .thenApply(stamps -> {
                     Map<Alike, Long> lasts = new LinkedHashMap<>();
@@ -301,6 +303,7 @@ public final class Retention {
                         shard.marks().startsAt(request.earliestAt(), request.partitions()),
                         shard.logs(),
                         request.partitions())
+                .thenApply(shard.span()::unlessInherited)
                 .thenApply(Stamped::new);
     }
 

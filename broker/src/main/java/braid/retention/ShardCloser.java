@@ -13,12 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Closes every shard past a stamp. Those who ask meanwhile share the next round. The catalog's leader does this for all nodes while
- * it answers, or every leader would need a link to every other.
+ * it answers, or every leader would need a link to every other. A shard that has ended unknown to this node does not count as closed.
  */
 final class ShardCloser {
     private static final long PATIENCE_MICROS = 500_000;
@@ -82,9 +81,8 @@ final class ShardCloser {
     }
 
     private List<Integer> before(long stamp) {
-        return IntStream.range(0, context.catalog().foundingShards())
+        return context.catalog().shardMap().now().shards().stream()
                 .filter(shard -> passed.getOrDefault(shard, 0L) < stamp)
-                .boxed()
                 .toList();
     }
 }

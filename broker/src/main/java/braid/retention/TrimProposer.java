@@ -114,8 +114,8 @@ final class TrimProposer {
     private TableStamps lapsedThrough(Shard shard) {
         Lapse logged = shard.marks().lapse();
         ClusterSettings settings = context.catalog().settings();
-        // An earlier release did not say why it trimmed.
-        long byAgeAlone = settings != null && settings.limitsSize()
+        // An earlier release did not say why it trimmed. What a successor has inherited only counts as trimmed.
+        long byAgeAlone = shard.span().hasBegunInLog() || (settings != null && settings.limitsSize())
                 ? 0
                 : shard.logs().history().trimmedThrough();
         TableStamps decided =

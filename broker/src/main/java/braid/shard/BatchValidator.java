@@ -8,17 +8,20 @@ import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
 import braid.wire.MalformedException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a batch before it enters the log, because whatever enters must be deliverable to every reader.
  * An instance is for one thread, which need not be the loop.
  */
 final class BatchValidator {
     private final Map<Integer, Feed> tables;
+    private final @Nullable ShardRange range;
     private final DroppedTables dropped;
 
     /** The tables that only the shard's log knows to be dropped. */
@@ -26,14 +29,16 @@ final class BatchValidator {
 
     private final ChangeFormat change = new ChangeFormat();
 
-    BatchValidator(Map<Integer, Feed> tables, DroppedTables dropped, PartitionSet droppedInLog) {
+    BatchValidator(
+            Map<Integer, Feed> tables, @Nullable ShardRange range, DroppedTables dropped, PartitionSet droppedInLog) {
         this.dropped = dropped;
         this.droppedInLog = droppedInLog;
         this.tables = tables;
+        this.range = range;
     }
 
     BatchValidator forAnotherThread() {
-        return new BatchValidator(tables, dropped, droppedInLog);
+        return new BatchValidator(tables, range, dropped, droppedInLog);
     }
 
     /** Throws unless the batch is within the limits. It reads none of the changes. */
@@ -72,7 +77,7 @@ final class BatchValidator {
                 change.read(in);
                 change.validate();
                 int partition = table.partitionOf(change);
-                if (id != PartitionIds.of(table.id(), partition) || table.foundingShardOf(partition) != batch.shard()) {
+                if (id != PartitionIds.of(table.id(), partition) || range == null || !range.has(table, partition)) {
                     misplaced = table;
                 }
             }

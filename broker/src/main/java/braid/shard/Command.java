@@ -1,7 +1,10 @@
 package braid.shard;
 
+import braid.history.EndPositions;
 import braid.model.Dates;
+import braid.model.PartitionSet;
 import braid.model.Piece;
+import braid.model.Position;
 import braid.model.TableStamps;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
@@ -60,6 +63,14 @@ public sealed interface Command {
     record MoveStart(long throughStamp, boolean mayLower, List<TableStart> tables) implements Command {}
 
     record TableStart(int table, long throughStamp) {}
+
+    /** Takes up the partitions of ended shards, with their {@link braid.history.EndPositions} and registers. Only the first counts. */
+    @Tag(20)
+    record Begin(Bytes endPositions, List<Registers.Put> puts) implements Command {
+        List<Position> ends() {
+            return EndPositions.decode(endPositions, PartitionSet.ALL);
+        }
+    }
 
     /** Replaces the shard's dates. It changes the time of no change before it. */
     @Tag(7)

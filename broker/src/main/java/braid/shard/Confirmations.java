@@ -5,7 +5,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
-import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ReadSessionStart;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,7 +62,7 @@ public final class Confirmations {
         Futures.whenDone(
                 context.loop(),
                 context.leaders()
-                        .call(new Close(shard, Stamps.NONE))
+                        .call(new MoveProtocol.CloseLog(shard, Stamps.NONE))
                         .thenCompose(closed -> context.leaders().call(new ReadSessionStart(shard)))
                         .whenComplete((opened, failure) -> {
                             asked.remove(shard);

@@ -11,10 +11,11 @@ import braid.model.PartitionSet;
 import braid.peer.Leaders;
 import braid.shard.ShardProtocol.NoteDrops;
 import braid.shard.ShardProtocol.Stamped;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Notes in each shard's log which tables were dropped, before one's name is used again. A node that is cut off from the catalog
@@ -22,20 +23,41 @@ import java.util.stream.IntStream;
  *
  * <p>A note binds only a leader whose copy of the catalog is older. So a table that a recovery brings back takes writes again.
  */
-public final class DropNotes {
+public final class DropNotes implements Inheritance.Part {
     private static final String KEY = "dropped-tables";
 
     private record Note(Edition edition, PartitionSet tables) {}
 
-    private DropNotes() {}
+    DropNotes() {}
 
-    /** Completes once every shard has noted the drops that this copy of the catalog has now. */
+    @Override
+    public boolean joins(String key) {
+        return key.equals(KEY);
+    }
+
+    @Override
+    public List<Registers.Register> bequest(Shard ended, long from, long to) {
+        return Stream.ofNullable(ended.registers().get(KEY)).toList();
+    }
+
+    @Override
+    public Bytes join(String key, List<Bytes> values) {
+        return values.stream()
+                .reduce((one, other) -> editionOf(other).isAfter(editionOf(one)) ? other : one)
+                .orElseThrow();
+    }
+
+    private static Edition editionOf(Bytes note) {
+        return Records.decode(Note.class, note).edition;
+    }
+
+    /** Completes once every open shard has noted the drops that this copy of the catalog has now. */
     public static CompletableFuture<?> tellAll(Leaders leaders, Catalog catalog) {
         Edition edition = catalog.edition();
         PartitionSet tables = catalog.droppedTables().ids();
-        return Futures.all(IntStream.range(0, catalog.foundingShards())
-                .mapToObj(shard -> leaders.call(new NoteDrops(shard, edition, tables)))
-                .toList());
+        return leaders.acrossMoves(map -> Futures.all(map.now().shards().stream()
+                .map(shard -> leaders.call(new NoteDrops(shard, edition, tables)))
+                .toList()));
     }
 
     /** Refuses a table that was dropped unknown to this node's copy of the catalog. */
@@ -64,7 +86,10 @@ public final class DropNotes {
                         KEY,
                         present == null ? Registers.Put.ABSENT : present.stamp(),
                         Records.encode(Note.class, newest))))
-                .thenApply(Stamped::new)
+                .thenApply(stamp -> {
+                    shard.span().requireReaching(stamp); // Its successors may have begun without this note.
+                    return new Stamped(stamp);
+                })
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
                         ? Futures.refused(ErrorCode.BUSY, "Shard " + shard.id() + " is noting another drop.")
                         : CompletableFuture.failedFuture(error));

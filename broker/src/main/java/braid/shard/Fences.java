@@ -2,6 +2,7 @@ package braid.shard;
 
 import braid.catalog.Catalog;
 import braid.model.Feed;
+import braid.model.Owners;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.shard.ShardProtocol.Fence;
@@ -99,7 +100,8 @@ public final class Fences {
             List<Feed> revived = revivedIn(shard, catalog);
             List<Registers.Put> puts = new ArrayList<>();
             dropped.forEach(key -> puts.add(new Registers.Put(key, Registers.Put.ANY, null)));
-            revived.forEach(feed -> puts.addAll(standIns(feed, shard.id())));
+            revived.forEach(feed ->
+                    puts.addAll(standIns(feed, shard.id(), catalog.shardMap().now())));
             if (!dropped.isEmpty() || !revived.isEmpty()) {
                 int highest = dropped.stream().mapToInt(Fences::feedOf).max().orElse(0);
                 puts.add(DroppedFeeds.in(shard.registers()).through(highest, catalog));
@@ -107,6 +109,29 @@ public final class Fences {
             return shard.update(puts)
                     .thenCompose(removed -> sweep(shard, catalog).thenAccept(swept -> {}));
         });
+    }
+
+    /** Returns the keys of the fences of the streams whose homes lie in some slots. */
+    static List<String> bequest(Registers registers, long from, long to, Catalog catalog) {
+        return registers.under(PREFIX).stream()
+                .map(Registers.Register::key)
+                .filter(key -> {
+                    Feed feed = catalog.feed(feedOf(key));
+                    if (feed == null) {
+                        return false;
+                    }
+                    int stream = Integer.parseInt(key, prefix(feed.id()).length(), key.lastIndexOf('/'), 10);
+                    return stream >= feed.homes().size()
+                            || (feed.homeSlot(stream) >= from && feed.homeSlot(stream) < to);
+                })
+                .toList();
+    }
+
+    /** Returns the puts that make such fences stand at the very beginning of a successor. */
+    static List<Registers.Put> inherit(List<String> keys) {
+        return keys.stream()
+                .map(key -> new Registers.Put(key, Registers.Put.ANY, MERGED))
+                .toList();
     }
 
     private static List<Feed> revivedIn(Shard shard, Catalog catalog) {
@@ -117,9 +142,9 @@ public final class Fences {
     }
 
     /** Returns merged fences in the place of any that a feed has had in a shard. */
-    private static List<Registers.Put> standIns(Feed feed, int home) {
+    private static List<Registers.Put> standIns(Feed feed, int home, Owners owners) {
         return IntStream.range(0, feed.homes().size())
-                .filter(stream -> feed.settled() > 0 && feed.homes().get(stream) == home)
+                .filter(stream -> feed.settled() > 0 && owners.shardAt(feed.homeSlot(stream)) == home)
                 .mapToObj(stream ->
                         new Registers.Put(prefix(feed.id(), stream) + feed.settled(), Registers.Put.ANY, MERGED))
                 .toList();
@@ -136,6 +161,10 @@ public final class Fences {
         }
         puts.addAll(placed);
         return home.update(puts)
+                .thenApply(stamp -> {
+                    home.span().requireReaching(stamp); // Its successor may not get a later fence.
+                    return stamp;
+                })
                 .thenApply(stamp -> new Stamped(placed.stream()
                         .map(put -> home.registers().get(put.key()))
                         .mapToLong(register -> register == null ? stamp : register.stamp())

@@ -69,6 +69,7 @@ final class LeaderRounds {
     BatchValidator admission(Shard shard) {
         return new BatchValidator(
                 context.catalog().tables(),
+                context.catalog().shardMap().range(shard.id()),
                 context.catalog().droppedTables(),
                 DropNotes.aheadOf(context.catalog(), shard));
     }

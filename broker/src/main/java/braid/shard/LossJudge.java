@@ -4,7 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
+import braid.catalog.RecoveredRanges;
 import braid.catalog.Schema;
+import braid.catalog.ShardNews;
+import braid.catalog.ShardNumbers;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -13,13 +16,17 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Lineage;
 import braid.model.LogPoint;
+import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.ShardMap;
-import braid.model.SlotShards;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.CheckSaved;
+import braid.protocol.WriteProtocol.RecoverySpan;
+import braid.protocol.WriteProtocol.SavedChecked;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.Epoch;
@@ -29,9 +36,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +94,37 @@ public final class LossJudge {
                 .thenApply(found -> matches(shard, point, found.id(), catalog)));
     }
 
+    /** Answers a writer that has left a shard. */
+    CompletableFuture<SavedChecked> checkSaved(CheckSaved check, ShardNews news) {
+        int shard = check.shard();
+        if (shard < 0) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no shard " + shard + ".");
+        }
+        RecoverySpan between = check.between();
+        int known = between == null ? -1 : catalog.recoveriesThrough(between.after());
+        SavedChecked kept = new SavedChecked(check.point());
+        if (between != null
+                && known >= 0
+                && catalog.recoveriesThrough(between.through()) >= 0
+                && !catalog.wasRecoveredSince(known, shard)
+                && !catalog.wasRecoveredSince(known, Catalog.SHARD)) {
+            return completedFuture(kept);
+        }
+        return news.isGone(shard)
+                .thenCompose(isGone -> isGone
+                        ? completedFuture(
+                                wasRetiredWith(shard, check.point(), known) ? kept : new SavedChecked(LogPoint.START))
+                        : leaders.call(new MoveProtocol.FindKept(shard, check.point())));
+    }
+
+    /** Retention is no loss. */
+    private boolean wasRetiredWith(int shard, LogPoint point, int knownRecoveries) {
+        return ShardNumbers.of(catalog).isRetired(shard)
+                && catalog.recoveries().stream()
+                        .skip(Math.max(0, knownRecoveries))
+                        .allMatch(recovery -> point.stamp() <= recovery.keptIn(shard));
+    }
+
     /** Asks whether the shards still have all that the reader of a cursor may have seen. */
     public CompletableFuture<Boolean> survived(Cursor cursor) {
         return falseIfUnsafe(confirmAll(List.of(cursor)).thenApply(sound -> true));
@@ -98,9 +137,9 @@ public final class LossJudge {
     }
 
     /** Returns how many recoveries there are up to the last that may have lost changes. One of the catalog alone loses none. */
-    public static int recoveriesThroughLastLoss(List<Catalog.Recovery> recoveries, int shards) {
+    public static int recoveriesThroughLastLoss(List<Catalog.Recovery> recoveries) {
         int count = recoveries.size();
-        while (count > 0 && IntStream.range(0, shards).noneMatch(recoveries.get(count - 1)::concerns)) {
+        while (count > 0 && !recoveries.get(count - 1).concernsAnyShard()) {
             count--;
         }
         return count;
@@ -157,17 +196,21 @@ public final class LossJudge {
      * stream had before a move, or all of them if it has no epoch.
      */
     public void requireOutsideRecoveries(Feed feed, View view, Position position, Lineage lineage) {
-        List<Catalog.Recovery> all = catalog.recoveries();
+        List<Catalog.Recovery> all = catalog.recoveriesOfChanges();
+        ShardMap map = catalog.shardMap();
         if (lineage.recoveries() > all.size()) {
             throw unsafe(position.stamp(), catalog); // The catalog itself has gone back.
         }
         for (Catalog.Recovery recovery : all.subList(lineage.recoveries(), all.size())) {
             // A restore of all shards changes the epoch of every stream.
-            boolean ofAll = recovery.isRestore() && !recovery.restored().contains(Catalog.Recovery.SPARED);
+            boolean ofAll = recovery.isRestore()
+                    && map.now().shards().stream()
+                            .allMatch(shard -> shard >= recovery.restored().size() || recovery.concerns(shard));
             if (position.stamp() > recovery.stamp()
-                    && !(ofAll && lineage.hasEpoch())
-                    && (mayHaveLost(feed, view, position.stamp(), lineage, recovery)
-                            || hasJustGainedALoss(feed, view, position, recovery))) {
+                    && (hasLeftALoss(feed, map, view, position.stamp(), recovery)
+                            || (!(ofAll && lineage.hasEpoch())
+                                    && (mayHaveLost(feed, map, view, position.stamp(), lineage, recovery)
+                                            || hasJustGainedALoss(feed, map, view, position, recovery))))) {
                 throw new BraidException(
                         ErrorCode.CURSOR_UNSAFE,
                         "%s, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."
@@ -202,56 +245,85 @@ public final class LossJudge {
     private CompletableFuture<Void> ask(View view, Position position, Lineage lineage, Runnable onLost) {
         long stamp = position.stamp();
         long closed = lineage.hasEpoch() ? stamp : Stamps.NONE;
-        return catalog.requireFeed(view.feed()).thenCompose(feed -> {
-            if (view.followsLayouts() && feed.oldestKept() > 0 && stamp <= feed.horizonOf(view.stream())) {
-                // The layout is gone, with all of its changes, so the epoch cannot be checked.
-                requireOutsideRecoveries(feed, view, position, lineage.withEpoch(Lineage.UNKNOWN_EPOCH));
-                return completedFuture(null);
-            }
-            return Futures.all(view.partitionsAt(feed, catalog.shardMap(), stamp).entrySet().stream()
-                            .map(part -> leaders.call(new ReadEpoch(
-                                    part.getKey(),
-                                    stamp,
-                                    part.getValue().isEmpty() ? closed : Math.max(closed, lineage.earliestAt()))))
-                            .toList())
-                    .whenComplete((epochs, error) -> {
-                        if (error != null && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)) {
-                            onLost.run();
-                        }
-                    })
-                    .thenAccept(epochs -> {
-                        int sum =
-                                Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
-                        if (Lineage.conflict(view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
-                            onLost.run();
-                            throw unsafe(stamp, catalog);
-                        }
-                        if (sum == Lineage.UNKNOWN_EPOCH) {
-                            requireOutsideRecoveries(feed, view, position, lineage.withEpoch(sum));
-                            if (lineage.hasEpoch()) {
-                                throw tooOld(stamp);
-                            }
-                        }
-                    });
-        });
+        return catalog.requireFeed(view.feed())
+                .thenCompose(feed -> leaders.acrossMoves(map -> {
+                    SortedMap<Integer, PartitionSet> parts = view.partitionsAt(feed, map, stamp);
+                    if ((view.followsLayouts() && feed.oldestKept() > 0 && stamp <= feed.horizonOf(view.stream()))
+                            || parts.keySet().stream().anyMatch(shard -> map.standsIn(shard, stamp))) {
+                        // The layout or a shard is gone, with all of its changes, so the epoch cannot be checked.
+                        requireOutsideRecoveries(feed, view, position, lineage.withEpoch(Lineage.UNKNOWN_EPOCH));
+                        return completedFuture(null);
+                    }
+                    return Futures.all(parts.entrySet().stream()
+                                    .map(part -> leaders.call(new MoveProtocol.ReadCursorEpoch(
+                                            part.getKey(),
+                                            stamp,
+                                            part.getValue().isEmpty()
+                                                    ? closed
+                                                    : Math.max(closed, lineage.earliestAt()))))
+                                    .toList())
+                            .whenComplete((epochs, error) -> {
+                                if (error != null && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)) {
+                                    onLost.run();
+                                }
+                            })
+                            .thenAccept(epochs -> {
+                                int sum = Lineage.sum(
+                                        epochs.stream().mapToInt(Epoch::id).toArray());
+                                if (Lineage.conflict(
+                                        view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
+                                    onLost.run();
+                                    throw unsafe(stamp, catalog);
+                                }
+                                if (sum == Lineage.UNKNOWN_EPOCH) {
+                                    requireOutsideRecoveries(feed, view, position, lineage.withEpoch(sum));
+                                    if (lineage.hasEpoch()) {
+                                        throw tooOld(stamp);
+                                    }
+                                }
+                            });
+                }));
     }
 
     /**
      * A stream that has passed a hand-off goes on from where its givers were. Until it has read any further, its epoch says nothing of the
      * shards that it has gained.
      */
-    private static boolean hasJustGainedALoss(Feed feed, View view, Position position, Catalog.Recovery recovery) {
+    private static boolean hasJustGainedALoss(
+            Feed feed, ShardMap map, View view, Position position, Catalog.Recovery recovery) {
         long stamp = position.stamp();
         if (!view.followsLayouts() || !position.equals(Position.passed(stamp))) {
             return false;
         }
-        var before = view.partitionsAt(feed, ShardMap.founding(feed.shards()), stamp);
-        return view.partitionsAt(feed, ShardMap.founding(feed.shards()), stamp + 1).keySet().stream()
+        var before = view.partitionsAt(feed, map, stamp);
+        return view.partitionsAt(feed, map, stamp + 1).keySet().stream()
                 .anyMatch(shard -> !before.containsKey(shard) && stamp > recovery.keptIn(shard));
     }
 
-    private static boolean mayHaveLost(Feed feed, View view, long stamp, Lineage lineage, Catalog.Recovery recovery) {
-        var present = view.partitionsAt(feed, ShardMap.founding(feed.shards()), stamp);
+    /** An epoch says nothing of the shards that ended before its stamp. */
+    private static boolean hasLeftALoss(Feed feed, ShardMap map, View view, long stamp, Catalog.Recovery recovery) {
+        for (ShardRange range : map.ranges()) {
+            long kept = recovery.keptIn(range.shard());
+            if (kept < range.until()
+                    && range.until() < stamp
+                    && LongStream.concat(
+                                    LongStream.of(range.until()),
+                                    feed.keptLayouts().stream().mapToLong(Layout::since))
+                            .filter(end -> end > kept && end <= range.until())
+                            .anyMatch(end -> feed.partitionsOf(view.stream(), view.layoutAt(feed, end), map)
+                                    .containsKey(range.shard()))) {
+                return true;
+            }
+        }
+        // Which slots a retired shard had is forgotten.
+        return (recovery.isRestore() || (recovery.shard() != Catalog.SHARD && map.range(recovery.shard()) == null))
+                && view.partitionsAt(feed, map, recovery.stamp()).keySet().stream()
+                        .anyMatch(shard -> map.standsIn(shard, recovery.stamp()));
+    }
+
+    private static boolean mayHaveLost(
+            Feed feed, ShardMap map, View view, long stamp, Lineage lineage, Catalog.Recovery recovery) {
+        var present = view.partitionsAt(feed, map, stamp);
         if (!lineage.hasEpoch()
                 && present.entrySet().stream()
                         .anyMatch(each -> !each.getValue().isEmpty() && stamp > recovery.keptIn(each.getKey()))) {
@@ -270,12 +342,11 @@ public final class LossJudge {
             long end = layouts.get(i).since();
             if (end < stamp) {
                 BitSet earlier = new BitSet();
-                feed.markShards(
-                        layouts.get(i - 1), SlotShards.FOUNDING, stream -> stream == view.stream() ? earlier : null);
+                feed.markShards(layouts.get(i - 1), map.at(end), stream -> stream == view.stream() ? earlier : null);
                 if (earlier.stream().anyMatch(shard -> !vouched.get(shard) && end > recovery.keptIn(shard))) {
                     return true;
                 }
-                earlier.set(view.homeIn(feed, ShardMap.founding(feed.shards()).now()));
+                earlier.set(view.homeIn(feed, map.at(end)));
                 vouched.and(earlier);
             }
         }
@@ -318,21 +389,39 @@ public final class LossJudge {
                         shard.closedStamp(),
                         shard.tenure().now(),
                         shard.sessions().forgottenThrough(),
-                        catalog.checksumOfRecovery(catalog.recoveries().size()))));
+                        catalog.checksumOfRecovery(catalog.recoveries().size()),
+                        beginningOf(shard.id(), catalog),
+                        shards.context.config().tuning().moves().endedStayMicros())));
         shards.serve(
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
-                        .thenApply(closed -> epochAt(shard, close.stamp())));
-        // A reader's stamp must never become an entry's, so this entry only shows where the log ends now.
-        shards.serve(
-                ReadEpoch.class,
-                (shard, read) -> closedUnlessAt(shard, read.claimed(), Stamps.NONE)
                         .thenApply(closed -> {
-                            if (closed < read.claimed()) {
-                                throw unsafe(read.stamp(), catalog);
-                            }
-                            return epochAt(shard, read.stamp());
+                            shard.span().requireReaching(close.stamp() + 1);
+                            return epochAt(shard, close.stamp());
                         }));
+        shards.serve(
+                MoveProtocol.FindKept.class,
+                (shard, find) -> closedUnlessAt(shard, find.point().stamp(), Stamps.NONE)
+                        .thenApply(closed ->
+                                new SavedChecked(has(shard, find.point(), catalog) ? find.point() : endOf(shard))));
+        shards.serve(ReadEpoch.class, (shard, read) -> readEpoch(shard, read.stamp(), read.claimed(), catalog));
+        shards.serve(MoveProtocol.ReadCursorEpoch.class, (shard, read) -> {
+            CompletableFuture<Epoch> epoch = readEpoch(shard, read.stamp(), read.claimed(), catalog);
+            return epoch.handle((found, unsafe) -> read.stamp() > shard.span().end())
+                    .thenCompose(hasMoved -> hasMoved
+                            ? CompletableFuture.failedFuture(shard.span().moved())
+                            : epoch);
+        });
+    }
+
+    /** A reader's stamp must never become an entry's, so this entry only shows where the log ends now. */
+    private static CompletableFuture<Epoch> readEpoch(Shard shard, long stamp, long claimed, Catalog catalog) {
+        return closedUnlessAt(shard, claimed, Stamps.NONE).thenApply(closed -> {
+            if (closed < claimed) {
+                throw unsafe(stamp, catalog);
+            }
+            return epochAt(shard, stamp);
+        });
     }
 
     /**
@@ -346,6 +435,10 @@ public final class LossJudge {
                     ErrorCode.WRITER_FORGOTTEN,
                     "Shard %d was restored or recovered by force, and may have lost writes that it had acknowledged to this writer."
                             .formatted(batch.shard()));
+        }
+        if (hasOtherAncestry(batch, catalog)) {
+            return new BraidException(
+                    ErrorCode.FENCED, "The shards before shard " + shard.id() + " may have lost writes.");
         }
         if (batch.recoveries() == Batch.ANY_RECOVERIES) {
             return null;
@@ -361,6 +454,7 @@ public final class LossJudge {
         }
         // The stamps are for the ids of earlier releases, which do not say which recoveries they have counted.
         boolean isFromBefore = catalog.wasRecoveredSince(knownTo(batch, catalog), batch.shard())
+                || followsRecoveredShard(batch, catalog)
                 || batch.since() < shard.eraStart().stamp()
                 || catalog.wasRestoredAfter(batch.since(), batch.shard());
         return isFromBefore
@@ -369,6 +463,33 @@ public final class LossJudge {
                         "Shard %d was restored or recovered by force since this writer began, and may have lost some of its writes. Check them, and make a new writer."
                                 .formatted(batch.shard()))
                 : null;
+    }
+
+    private static long beginningOf(int shard, Catalog catalog) {
+        ShardRange range = catalog.shardMap().range(shard);
+        return range == null ? Stamps.NONE : range.since();
+    }
+
+    private static boolean hasOtherAncestry(Batch batch, Catalog catalog) {
+        ShardRange range = batch.ancestry() == Batch.ANY_ANCESTRY
+                ? null
+                : catalog.shardMap().range(batch.shard());
+        return range != null
+                && batch.ancestry()
+                        != Batch.ancestryOf(
+                                range.since(),
+                                catalog.checksumOfRecovery(catalog.recoveries().size()));
+    }
+
+    private static boolean followsRecoveredShard(Batch batch, Catalog catalog) {
+        ShardRange own = catalog.shardMap().range(batch.shard());
+        if (batch.recoveries() >= catalog.recoveries().size() || own == null || own.since() == Stamps.NONE) {
+            return false;
+        }
+        BitSet earlier = new BitSet();
+        RecoveredRanges.shardsEver(catalog).forEachIn(own.from(), own.to(), (shard, from, to) -> earlier.set(shard));
+        return earlier.get(0, batch.shard()).stream()
+                .anyMatch(ended -> catalog.wasRecoveredSince(knownTo(batch, catalog), ended));
     }
 
     /**

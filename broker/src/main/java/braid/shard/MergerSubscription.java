@@ -6,6 +6,7 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -42,6 +43,10 @@ final class MergerSubscription extends OutgoingSubscription {
     private final KeyFilter filter;
     private @Nullable Registration registration;
     private Position position;
+
+    /** The partitions to read, or null until the shard's successors, if any, have said which to leave out. */
+    private @Nullable PartitionSet toRead;
+
     private long fence = Fences.NO_LIMIT;
     /** What was trimmed up to this stamp is known not to be the view's. */
     private long nothingThrough = Stamps.NONE;
@@ -124,21 +129,39 @@ final class MergerSubscription extends OutgoingSubscription {
     private long limit() {
         boolean settled = request.earliestAt() <= shard.closedStamp()
                 || request.partitions().isEmpty();
-        return settled
+        return settled && shard.span().isSettled()
                 ? Math.min(
-                        shard.closedStamp(), Math.min(fence, request.stretch().end()))
+                        Math.min(shard.closedStamp(), shard.span().end()),
+                        Math.min(fence, request.stretch().end()))
                 : Stamps.NONE - 1;
     }
 
     private void read(long limit) {
         reading = true;
+        if (request.earliestAt() <= shard.span().end()) {
+            read(request.partitions(), limit);
+        } else if (toRead != null) {
+            read(toRead, limit);
+        } else {
+            Futures.whenDone(
+                    loop,
+                    shard.watches().passedOverLater(request.partitions(), request.earliestAt()),
+                    passed -> {
+                        toRead = request.partitions().without(passed);
+                        goOnLater();
+                    },
+                    this::end);
+        }
+    }
+
+    private void read(PartitionSet partitions, long limit) {
         ready = limit < shard.closedStamp();
         mostCredit = Math.max(mostCredit, credit());
         int maxBytes = (int) Math.max(Math.min(MIN_READ_BYTES, mostCredit), Math.min(MAX_READ_BYTES, credit()));
-        TableStamps starts = shard.marks().startsAt(request.earliestAt(), request.partitions());
-        long start = Math.max(nothingThrough, starts.lowestIn(request.partitions()));
+        TableStamps starts = shard.marks().startsAt(request.earliestAt(), partitions);
+        long start = Math.max(nothingThrough, starts.lowestIn(partitions));
         Position after = position.completeStamp() < start ? Position.endOf(start) : position;
-        CompletableFuture<Slice> result = shard.logs().readFrom(starts, request.partitions(), after, limit, maxBytes);
+        CompletableFuture<Slice> result = shard.logs().readFrom(starts, partitions, after, limit, maxBytes);
         boolean fromMemory = result.isDone();
         boolean live = shard.closedStamp() - position.stamp() < LIVE_STAMPS;
         Futures.whenDone(

@@ -3,11 +3,13 @@ package braid.shard;
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The mergers that read one replica. They are sent away when it cannot tell being idle from being behind. */
@@ -36,6 +38,11 @@ final class MergerSubscriptions {
     void remove(MergerSubscription watch) {
         open.remove(watch);
         shard.replica().wantPromptCommits(!open.isEmpty());
+    }
+
+    /** See {@link SuccessorStarts}. */
+    CompletableFuture<PartitionSet> passedOverLater(PartitionSet partitions, long earliestAt) {
+        return new SuccessorStarts(context.catalog(), context.leaders()).passedOverAfter(shard, partitions, earliestAt);
     }
 
     int size() {

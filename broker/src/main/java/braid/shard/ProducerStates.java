@@ -197,6 +197,18 @@ final class ProducerStates {
         return session == null ? 0 : session.receipts.lastNumber();
     }
 
+    /** Returns the last batch of each session that is not permanent. */
+    List<InheritedSessions.Last> lastBatches() {
+        return leastUsedFirst().stream()
+                .filter(session -> !Batch.isPermanent(session.id))
+                .map(session -> new InheritedSessions.Last(
+                        session.id,
+                        session.receipts.lastNumber(),
+                        session.receipts.all().get(0).stamp,
+                        session.receipts.lastStamp()))
+                .toList();
+    }
+
     long forgottenThrough() {
         return forgottenThrough;
     }

@@ -5,6 +5,7 @@ import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -19,11 +20,14 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.replication.Replica;
 import braid.shard.PendingEntry.Write;
+import braid.wire.ByteReader;
 import braid.wire.MalformedException;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +157,7 @@ final class Proposer {
         forgetEarlierTerms();
         List<Write> writes = new ArrayList<>(gathered.size());
         LeaderTime now = shard.tenure().now();
+        boolean takesChanges = shard.span().takesChanges();
         int bytes = 0;
         while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
             Write write = gathered.remove();
@@ -160,10 +165,10 @@ final class Proposer {
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
             write.refusal = LogEntrance.refusalOf(shard, leading.context.catalog(), write.batch, now);
-            if (write.refusal == null) {
+            if (write.refusal == null && takesChanges) {
                 write.refusal = shard.writerRoom().refusalOf(shard, write.batch);
             }
-            write.fresh = write.refusal == null && isNext(write.batch);
+            write.fresh = write.refusal == null && takesChanges && isNext(write.batch);
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
             }
@@ -258,13 +263,13 @@ final class Proposer {
         if (heard.leadMillis() > logged.leadMillis()) {
             proposedDates = logged.following(heard.shifts(), shard.lastLoggedChange())
                     .forgettingThrough(shard.logs().history().trimmedThrough());
-            var unused = proposeEntry(new Command.Redate(proposedDates));
+            var unused = proposeEntry(Stamps.NONE, new Command.Redate(proposedDates));
         }
     }
 
-    CompletableFuture<Long> propose(Command command) {
+    CompletableFuture<Long> propose(long lowest, Command command) {
         logShifts();
-        return command instanceof Command.Append append ? proposeBatches(append) : proposeEntry(command);
+        return command instanceof Command.Append append ? proposeBatches(append) : proposeEntry(lowest, command);
     }
 
     /** Blocks must foresee these batches too, and one that is being encoded cannot. */
@@ -275,7 +280,7 @@ final class Proposer {
         forgetEarlierTerms();
         append.batches()
                 .forEach(batch -> pending.put(batch.session(), Math.max(batch.number(), pending.get(batch.session()))));
-        return proposeEntry(append).thenApply(stamp -> {
+        return proposeEntry(Stamps.NONE, append).thenApply(stamp -> {
             append.batches().forEach(this::onSaved);
             return stamp;
         });
@@ -295,9 +300,9 @@ final class Proposer {
         }
     }
 
-    private CompletableFuture<Long> proposeEntry(Command command) {
+    private CompletableFuture<Long> proposeEntry(long lowest, Command command) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
-        long index = replica.propose(nextStamp(), Records.encode(Command.class, command));
+        long index = replica.propose(Math.max(lowest, nextStamp()), Records.encode(Command.class, command));
         proposed.add(new Proposal(index, replica.term(), List.of(), applied));
         return applied;
     }
@@ -321,6 +326,7 @@ final class Proposer {
         int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
+            write.fresh &= refusal == null;
             if (write.fresh) {
                 long[] sequences = sequencer.sequencesOf(saved++);
                 answer(
@@ -334,7 +340,8 @@ final class Proposer {
                 onSaved(batch);
             }
         }
-        if (refusal == null) {
+        // Those who only wanted an entry have got one, though the writes that shared it came after the shard's end.
+        if (refusal == null || !proposal.writes.isEmpty()) {
             proposal.applied.complete(entry.stamp());
         } else {
             proposal.applied.completeExceptionally(refusal);
@@ -389,6 +396,11 @@ final class Proposer {
         Ack answer = write.refusal != null
                 ? Ack.refusing(batch, write.refusal)
                 : shard.sessions().answerWithoutSaving(batch);
+        if (shard.span().hasEnded()
+                && (answer == null
+                        || (answer.failure() != null && answer.failure().code() == ErrorCode.OUT_OF_ORDER))) {
+            return Ack.refusing(batch, shard.span().moved());
+        }
         return answer != null
                 ? answer
                 : Ack.refusing(
@@ -434,10 +446,23 @@ final class Proposer {
     private Ack withOffsets(Ack ack, Batch batch) {
         Catalog catalog = leading.context.catalog();
         Feed feed = catalog.tables().get(tableOf(batch));
-        return feed != null && feed.tables().get(0).pinned()
-                ? ack.withOffsetBase(
-                        OffsetBases.of(catalog, feed, List.of(shard.id())).at(ack.stamp(), shard.id()))
-                : ack;
+        if (feed == null || !feed.tables().get(0).pinned()) {
+            return ack;
+        }
+        // Partitions differ if they came from different shards, of which some were recovered.
+        boolean mayDiffer = !catalog.recoveries().isEmpty() && shard.span().hasBegunInLog();
+        Map<Long, Long> byPartition = new HashMap<>();
+        long[] bases = new long[mayDiffer ? ack.sequences().length : 1];
+        ChangeFormat change = new ChangeFormat();
+        ByteReader in = batch.changes().reader();
+        for (int i = 0; i < bases.length; i++) {
+            bases[i] = byPartition.computeIfAbsent(
+                    in.readVarint(),
+                    id -> OffsetBases.of(catalog, feed, PartitionIds.partition(id))
+                            .at(ack.stamp(), shard.id()));
+            change.read(in);
+        }
+        return ack.withOffsetBases(bases);
     }
 
     /** A batch of several tables counts as its first change's, which on average is right and costs no walk. */

@@ -57,8 +57,8 @@ public final class Shard implements StateMachine {
             LogMarks.@Nullable Saved marks,
             @Nullable EraStart eraStart) {}
 
-    /** The next entry, whose changes are in the logs and whose other effects are still to come. */
-    private record Prepared(@Nullable Command command, Sequencer sequencer) {}
+    /** The next entry, whose changes are in the logs and whose other effects are still to come. Changes after the shard's end are void. */
+    private record Prepared(@Nullable Command command, Sequencer sequencer, boolean isVoid) {}
 
     private final Shards shards;
     private final NodeContext context;
@@ -69,6 +69,7 @@ public final class Shard implements StateMachine {
     private final LeaderStopwatch tenure;
     private final Proposer proposer;
     private final MergerSubscriptions watches;
+    private final ShardSpan span;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
@@ -97,6 +98,7 @@ public final class Shard implements StateMachine {
         this.shards = shards;
         this.context = shards.context;
         this.replica = replica;
+        this.span = new ShardSpan(replica.shard(), context.catalog());
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.room = new ReplicaRoom(shards, logs);
@@ -124,6 +126,10 @@ public final class Shard implements StateMachine {
     /** Returns the registers as of the last applied entry. */
     public Registers registers() {
         return registers;
+    }
+
+    public ShardSpan span() {
+        return span;
     }
 
     public LogMarks marks() {
@@ -181,7 +187,7 @@ public final class Shard implements StateMachine {
                 : hasChanges(command);
     }
 
-    private static boolean hasChanges(@Nullable Command command) {
+    static boolean hasChanges(@Nullable Command command) {
         return command instanceof Block || command instanceof Append;
     }
 
@@ -220,14 +226,22 @@ public final class Shard implements StateMachine {
 
     /** Commits a command, and returns its stamp. After {@code NOT_LEADER} it may or may not have been committed. */
     public CompletableFuture<Long> submit(Command command) {
+        return submitFrom(Stamps.NONE, command);
+    }
+
+    /** Does the same at or above a stamp. */
+    CompletableFuture<Long> submitFrom(long stamp, Command command) {
         if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
         if (!replica.isLeader()) {
             return CompletableFuture.failedFuture(shards.leading.notLeader(id()));
         }
+        if (hasChanges(command) && !span.takesChanges()) {
+            return CompletableFuture.failedFuture(span.isSettled() ? span.moved() : span.unsettled());
+        }
         BraidException undated = hasChanges(command) ? shards.leading.clock.obstacle(replica) : null;
-        return undated == null ? proposer.propose(command) : CompletableFuture.failedFuture(undated);
+        return undated == null ? proposer.propose(stamp, command) : CompletableFuture.failedFuture(undated);
     }
 
     /** Returns the stamp of a command that is submitted now. It follows the clock, also while the shard is idle. */
@@ -395,9 +409,11 @@ public final class Shard implements StateMachine {
     /** Only changes are costly. Any other command takes effect in one step with its stamp. */
     @Override
     public void prepare(Entry entry) {
-        Command command = commandOf(entry);
+        Command logged = commandOf(entry);
+        boolean isVoid = span.hasEndedInLog() && hasChanges(logged);
+        Command command = isVoid ? null : logged;
         Sequencer sequencer = new Sequencer();
-        prepared = new Prepared(command, sequencer);
+        prepared = new Prepared(command, sequencer, isVoid);
         long lastChange = logs.lastStamp();
         if (command instanceof Block block) {
             advanceTo(entry);
@@ -413,11 +429,12 @@ public final class Shard implements StateMachine {
     public void apply(Entry entry) {
         Command command = requireNonNull(prepared).command;
         Sequencer sequencer = prepared.sequencer;
+        BraidException refusal = prepared.isVoid ? span.moved() : null;
         prepared = null;
         if (!hasChanges(command)) {
             advanceTo(entry);
         }
-        BraidException refusal = null;
+
         if (command instanceof Block block) {
             shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
             if (block.marks() != null) {
@@ -433,6 +450,9 @@ public final class Shard implements StateMachine {
             }
         } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
+        } else if (command instanceof Command.Begin begin && !span.hasBegunInLog()) {
+            logs.inherit(begin.ends());
+            applyPuts(begin.puts());
         } else if (command instanceof Trim trim) {
             logs.trim(trim.through());
             marks.onTrimmed(trim);
@@ -574,16 +594,20 @@ public final class Shard implements StateMachine {
 
     private @Nullable BraidException applyUpdate(Update update) {
         BraidException refusal = registers.refusalOf(update);
-        if (refusal != null) {
-            return refusal;
+        if (refusal == null) {
+            applyPuts(update.puts());
         }
-        List<Registers.Register> changed = registers.apply(closedStamp, update.puts());
+        return refusal;
+    }
+
+    private void applyPuts(List<Registers.Put> puts) {
+        List<Registers.Register> changed = registers.apply(closedStamp, puts);
+        span.onRegisters(changed);
         if (changed.size() == 1 && changed.get(0).key().equals(DateNote.KEY)) {
             inheritDates();
         }
         watches.onRegistersChanged();
         shards.tell(observer -> observer.onRegisters(this, changed));
-        return null;
     }
 
     private void inheritDates() {
@@ -658,6 +682,7 @@ public final class Shard implements StateMachine {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
         sessions = new ProducerStates(saved.sessions);
         registers = new Registers(saved.registers);
+        span.load(registers);
         marks = new LogMarks(saved.marks);
         inheritDates();
         eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;

@@ -197,6 +197,9 @@ public final class Shards {
         if (shard.isHeld()) {
             throw shard.awaitingRecord();
         }
+        if (!shard.span().isSettled()) {
+            throw shard.span().unsettled();
+        }
         return shard;
     }
 
@@ -243,6 +246,9 @@ public final class Shards {
 
     /** Throws if a shard that this node leads should not take so many bytes of changes just now. */
     void requireRoom(Shard shard, int bytes) {
+        if (shard.span().hasEnded()) {
+            return; // It only answers.
+        }
         requireDiskSpace(shard, bytes);
         shard.requireRoom();
     }
@@ -288,11 +294,21 @@ public final class Shards {
         });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
-        serve(Close.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
+        serve(
+                Close.class,
+                (shard, close) -> shard.close(close.stamp()).thenApply(closed -> {
+                    shard.span().requireReaching(close.stamp());
+                    return new Stamped(closed);
+                }));
         serve(
                 ReadClosedStamp.class,
                 (shard, read) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
-        serve(FindEnd.class, (shard, find) -> shard.findEnd().thenApply(Stamped::new));
+        serve(
+                FindEnd.class,
+                (shard, find) -> shard.findEnd().thenApply(end -> {
+                    shard.span().requireReaching(Stamps.NONE);
+                    return new Stamped(end);
+                }));
         serve(Fence.class, Fences::place);
         serve(
                 UpdateRegisters.class,
@@ -319,6 +335,7 @@ public final class Shards {
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {
+        shard.span().requireReaching(Math.max(1, count.stamp()));
         TableStamps stamps = shard.marks()
                 .startsAt(count.earliestAt(), count.partitions())
                 .atLeast(count.stamp())

@@ -44,8 +44,7 @@ public final class StoredShard {
         Shard.Saved saved = checkpoint == null ? null : Records.decode(Shard.Saved.class, checkpoint.state());
         Manifest manifest = saved == null ? Manifest.EMPTY : Manifest.decode(saved.logs());
         this.log = log;
-        this.history = new StoredHistory(disk, log.shard(), manifest);
-        this.unsealed = new LiveLogs(manifest.lastPositions(), new Visits());
+        LiveLogs live = new LiveLogs(manifest.lastPositions(), new Visits());
         this.registers = new Registers(saved == null ? List.of() : saved.registers());
         ProducerStates sessions = new ProducerStates(saved == null ? ProducerStates.Saved.NONE : saved.sessions());
         LogMarks marks = new LogMarks(saved == null ? null : saved.marks());
@@ -58,10 +57,16 @@ public final class StoredShard {
             }
             last = entry.stamp();
             Command command = Shard.commandOf(entry);
-            if (command instanceof Command.Block block) {
-                new Sequencer().apply(entry.stamp(), block, sessions, unsealed::append);
+            if (Shard.hasChanges(command) && ShardSpan.hasEndedIn(registers)) {
+                continue;
+            } else if (command instanceof Command.Begin begin && !ShardSpan.hasBegunIn(registers)) {
+                manifest = Manifest.inheriting(begin.ends());
+                live = new LiveLogs(manifest.lastPositions(), new Visits());
+                registers.apply(entry.stamp(), begin.puts());
+            } else if (command instanceof Command.Block block) {
+                new Sequencer().apply(entry.stamp(), block, sessions, live::append);
             } else if (command instanceof Command.Append append) {
-                new Sequencer().apply(entry.stamp(), append.batches(), sessions, unsealed::append);
+                new Sequencer().apply(entry.stamp(), append.batches(), sessions, live::append);
             } else if (command instanceof Command.Update update && registers.refusalOf(update) == null) {
                 registers.apply(entry.stamp(), update.puts());
             } else if (command instanceof Command.Redate redate) {
@@ -71,6 +76,8 @@ public final class StoredShard {
             }
         }
         this.lastStamp = last;
+        this.history = new StoredHistory(disk, log.shard(), manifest);
+        this.unsealed = live;
     }
 
     /** Returns a folder's replicas, the catalog's first. */

@@ -9,7 +9,6 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
-import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.model.View;
@@ -106,7 +105,8 @@ public final class TrimNotes {
         if (before != null && before.through() >= end) {
             return completedFuture(newest);
         }
-        PartitionSet partitions = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING)
+        PartitionSet partitions = feed.partitionsOf(
+                        View.WHOLE_FEED, feed.layout(), context.catalog().shardMap())
                 .get(shard.id());
         if (partitions == null) {
             return completedFuture(newest);

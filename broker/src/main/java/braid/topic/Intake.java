@@ -1,7 +1,5 @@
 package braid.topic;
 
-import braid.model.ShardMap;
-import braid.model.Owners;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -12,6 +10,8 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Owners;
+import braid.model.ShardMap;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
@@ -88,7 +88,7 @@ final class Intake {
     private static final long LEAD_MICROS = 2_000;
 
     private static final long MOVE_PAUSE_MICROS = 10_000;
-private static final long TIDY_MICROS = 1_000_000;
+    private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
     private static final Outcome UNCONFIRMED = new Outcome(Failure.of(new BraidException(
             ErrorCode.UNAVAILABLE, "A shard that saved a part of the batch is down, or was recovered by force.")));
@@ -152,7 +152,7 @@ private static final long TIDY_MICROS = 1_000_000;
     private final Loop.Timer tidier;
 
     private BitSet stalled = new BitSet();
-    
+
     /** Those by which the waiting batches' shards were found. */
     private Owners owners = ShardMap.NONE.now();
 
@@ -220,7 +220,8 @@ private static final long TIDY_MICROS = 1_000_000;
                 new ArrayList<>(),
                 new BitSet(),
                 new CompletableFuture<>());
-        followMoves(); batches.forEach(batch -> validate(batch, submission));
+        followMoves();
+        batches.forEach(batch -> validate(batch, submission));
         submission.shards.forEach(introductions::begin);
         waiting.add(submission);
         waitingBytes += bytes;
@@ -305,9 +306,11 @@ private static final long TIDY_MICROS = 1_000_000;
         return ErasureNote.cover(shard, storedHeadStamp());
     }
 
-    void onShardsMoved() { advance(); }
+    void onShardsMoved() {
+        advance();
+    }
 
-void resend() {
+    void resend() {
         forwarder.resend();
     }
 
@@ -368,11 +371,8 @@ void resend() {
         IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.concerns(id));
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
-        if (behind
-                || LossJudge.recoveriesThroughLastLoss(news, context.catalog().foundingShards()) > 0) {
-            puts.add(producers.loss(
-                    uptime(),
-                    LossJudge.recoveriesThroughLastLoss(all, context.catalog().foundingShards())));
+        if (behind || LossJudge.recoveriesThroughLastLoss(news) > 0) {
+            puts.add(producers.loss(uptime(), LossJudge.recoveriesThroughLastLoss(all)));
         }
         for (Round round : storedRounds()) {
             List<Batch> kept = round.batches().stream()
@@ -400,7 +400,8 @@ void resend() {
     }
 
     /** Rounds are answered in order, so a repeat is answered only after the round that holds its first copy. */
-    private void advance() { followMoves();
+    private void advance() {
+        followMoves();
         List<Submission> answered = new ArrayList<>();
         for (OpenRound round :
                 open.stream().takeWhile(each -> !hasLoss() && isSettled(each)).toList()) {
@@ -520,12 +521,15 @@ void resend() {
     }
 
     /** Asks the shards to reserve the keys of the next round, perhaps while the last is still being committed. */
-    private void planRound() { followMoves();
+    private void planRound() {
+        followMoves();
         refuseLate();
         if (!isPlanDue()) {
             return;
         }
-        Reserver.Plan plan = reserver.new Plan(Math.max(Math.max(head.number, proposedNumber) + 1, FIRST_NUMBER), owners); long bytes = 0;
+        Reserver.Plan plan =
+                reserver.new Plan(Math.max(Math.max(head.number, proposedNumber) + 1, FIRST_NUMBER), owners);
+        long bytes = 0;
         for (Submission submission : waiting) {
             bytes += submission.bytes;
             if (!isReady(submission) || bytes > ROUND_BYTES) {
@@ -567,7 +571,9 @@ void resend() {
         long room = STORED_BYTES - setAside(puts);
         long number = plan.number;
         Splitter splitter = new Splitter(
-                context.catalog(), plan.owners, Batch.permanentSession(shard.id()),
+                context.catalog(),
+                plan.owners,
+                Batch.permanentSession(shard.id()),
                 number,
                 target -> oldestRoundFor(target, number),
                 Math.min(waitingBytes, ROUND_BYTES));

@@ -1,13 +1,12 @@
 package braid.topic;
 
-import java.util.stream.Stream;
-import braid.model.Stamps;
-import braid.shard.LossJudge;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
+import braid.model.Stamps;
 import braid.model.Table;
 import braid.shard.Inheritance;
+import braid.shard.LossJudge;
 import braid.shard.Registers;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -40,17 +39,28 @@ final class PinnedInheritance implements Inheritance.Part {
         }
         PinnedIntake.Head head = headIn(requireNonNull(stored.value()));
         List<Register> all = new ArrayList<>();
-        registers.under(EVICTED).forEach(bucket -> all.add(left(bucket.key(), EvictedProducers.bequeath(requireNonNull(bucket.value())))));
+        registers
+                .under(EVICTED)
+                .forEach(bucket ->
+                        all.add(left(bucket.key(), EvictedProducers.bequeath(requireNonNull(bucket.value())))));
 
-        // A loss that this shard has yet to deal with must not end the producers that another predecessor has met since.
-        int throughLoss = LossJudge.recoveriesThroughLastLoss(catalog.recoveries(), catalog.foundingShards());
+        // A loss that this shard has yet to deal with must not end the producers that another predecessor has met
+        // since.
+        int throughLoss = LossJudge.recoveriesThroughLastLoss(catalog.recoveries());
         boolean owesLoss = throughLoss > head.recoveries();
-        List<Register> losses = ProducerSequences.lossesIn(ended, PinnedIntake.PREFIX).toList();
-        long lastLoss = owesLoss ? Long.MAX_VALUE : losses.stream().mapToLong(Register::stamp).max().orElse(0);
+        List<Register> losses =
+                ProducerSequences.lossesIn(ended, PinnedIntake.PREFIX).toList();
+        long lastLoss = owesLoss
+                ? Long.MAX_VALUE
+                : losses.stream().mapToLong(Register::stamp).max().orElse(0);
         if (owesLoss) {
             all.add(left(LOSS, ProducerSequences.lossAfter(throughLoss)));
         } else if (!losses.isEmpty()) {
-            all.add(left(LOSS, ProducerSequences.latestLoss(losses.stream().map(loss -> requireNonNull(loss.value())).toList())));
+            all.add(left(
+                    LOSS,
+                    ProducerSequences.latestLoss(losses.stream()
+                            .map(loss -> requireNonNull(loss.value()))
+                            .toList())));
         }
         var next = new PinnedIntake.Head(0, Math.max(head.recoveries(), throughLoss));
         all.add(left(PinnedIntake.HEAD, Records.encode(PinnedIntake.Head.class, next)));
@@ -82,9 +92,11 @@ final class PinnedInheritance implements Inheritance.Part {
         return key.equals(LOSS) ? ProducerSequences.latestLoss(values) : EvictedProducers.join(values);
     }
 
-    private static Register left(String key, Bytes value) { return new Register(key, Stamps.NONE, value); }
+    private static Register left(String key, Bytes value) {
+        return new Register(key, Stamps.NONE, value);
+    }
 
-private static PinnedIntake.Head headIn(Bytes value) {
+    private static PinnedIntake.Head headIn(Bytes value) {
         return Records.decode(PinnedIntake.Head.class, value);
     }
 }

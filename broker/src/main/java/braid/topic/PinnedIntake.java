@@ -130,7 +130,9 @@ final class PinnedIntake {
         return waitingBytes;
     }
 
-    CompletableFuture<Produced> submit(List<ProducerBatch> batches, String token, @Nullable LeaderTime deadline) { shard.span().requireReaching(Stamps.NONE); long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
+    CompletableFuture<Produced> submit(List<ProducerBatch> batches, String token, @Nullable LeaderTime deadline) {
+        shard.span().requireReaching(Stamps.NONE);
+        long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
         if (bytes > PRODUCE_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + PRODUCE_BYTES + " bytes.");
         }
@@ -204,7 +206,7 @@ final class PinnedIntake {
         List<Recovery> recoveries = catalog.recoveries();
         Put head = new Put(
                 HEAD, Put.ANY, Records.encode(Head.class, new Head(uptime, Math.max(dealtWith, recoveries.size()))));
-        int throughLoss = LossJudge.recoveriesThroughLastLoss(recoveries, catalog.foundingShards());
+        int throughLoss = LossJudge.recoveriesThroughLastLoss(recoveries);
         if (throughLoss > dealtWith) {
             whenCommitted(shard.update(List.of(head, known.loss(uptime, throughLoss))), List.of(), () -> {});
             return;
@@ -244,10 +246,12 @@ final class PinnedIntake {
     /** The next entry is begun in a task of its own, since this one completes while the shard applies it. */
     private void whenCommitted(CompletableFuture<Long> entry, List<Submission> submissions, Runnable next) {
         Futures.whenDone(
-                loop, entry.thenApply(stamp -> {
+                loop,
+                entry.thenApply(stamp -> {
                     shard.span().requireReaching(stamp); // The successors may lack what a later entry says.
                     return stamp;
-                }), stamp -> {
+                }),
+                stamp -> {
                     next.run();
                     loop.execute(this::advance);
                 },
@@ -268,7 +272,8 @@ final class PinnedIntake {
                     each -> each.answer.complete(Produced.late(shard.tenure().now())));
             return;
         }
-        BraidException retry = why.code() == ErrorCode.MOVED ? why : new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
+        BraidException retry =
+                why.code() == ErrorCode.MOVED ? why : new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
         all.forEach(each -> each.answer.completeExceptionally(retry));
     }
 

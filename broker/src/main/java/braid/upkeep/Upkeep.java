@@ -58,7 +58,10 @@ public final class Upkeep implements Shards.Fetcher {
         });
         shards.serve(
                 Earliest.class,
-                (shard, request) -> shard.logs().earliest(request.partitions()).thenApply(Stamped::new));
+                (shard, request) -> shard.logs()
+                        .earliest(request.partitions())
+                        .thenApply(shard.span()::unlessInherited)
+                        .thenApply(Stamped::new));
         shards.serve(LastingEarliest.class, retention::lastingEarliest);
         shards.serve(GivenEarliest.class, retention::givenEarliest);
         shards.serve(FindTrim.class, retention::findTrim);

@@ -122,7 +122,7 @@ public final class Scan {
     public long millis() {
         long lead = datesOfPage.exceptions().isEmpty()
                 ? Dates.leadAt(datesOfPage.shifts(), stamp())
-                : datesOfPage.leadAt(table().foundingShardOf(partition()), stamp());
+                : datesOfPage.leadAt(table(), partition(), stamp());
         return Stamps.toMillis(stamp()) - lead;
     }
 

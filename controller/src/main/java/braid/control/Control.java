@@ -9,8 +9,11 @@ import braid.metadata.Surveyor;
 import braid.peer.NodeContext;
 import braid.placement.FailureDetector;
 import braid.placement.LeaderHandover;
+import braid.placement.MoveOrders;
 import braid.placement.NodeLifecycle;
+import braid.placement.RangeMover;
 import braid.placement.ReplicaAssigner;
+import braid.placement.ShardRetirer;
 import braid.placement.SlowCheck;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.recovery.Forks;
@@ -21,6 +24,7 @@ import braid.recovery.Restores;
 import braid.recovery.RivalCatalogCheck;
 import braid.recovery.ShardFinder;
 import braid.recovery.ShardRecovery;
+import braid.shard.MoveSteps;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -36,6 +40,7 @@ public final class Control {
     private final Founders founders;
     private final Founding founding;
     private final LeaderHandover handover;
+    private final RangeMover mover;
 
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
@@ -83,7 +88,13 @@ public final class Control {
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new NodeLifecycle(catalog, editor, surveyor).start(shards);
-        new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);
+        mover = new RangeMover(context.loop(), context.leaders(), catalog, editor, surveyor);
+        mover.start(shards);
+        new MoveOrders(context, catalog, editor, surveyor, mover).start();
+        new MoveSteps(context.loop(), catalog, context.leaders(), shards).start(context.dispatcher());
+        long stayMicros = context.config().tuning().moves().endedStayMicros();
+        new ShardRetirer(context.loop(), context.leaders(), catalog, editor, shards.replicas(), stayMicros).start();
+        new ReplicaAssigner(context, catalog, editor, surveyor, mover).start(shards);
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);
         context.counters().add("lost_files", () -> lostFiles.losses().files().size());
@@ -96,6 +107,10 @@ public final class Control {
     /** Returns the way to change the catalog, also for records of a new {@link braid.catalog.Kind}. */
     public Editor editor() {
         return editor;
+    }
+
+    public RangeMover mover() {
+        return mover;
     }
 
     /** Asks every node how it is. While the catalog is down, it goes by this node's copy. */

@@ -18,6 +18,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.Owners;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.Reshape;
@@ -114,9 +115,12 @@ final class LayoutChanger {
         }
         Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
         // A shard that is known to be down would hold up the other streams until the deadline, on every retry.
-        Set<Integer> needed = new TreeSet<>(transition.shards());
-        needed.addAll(transition.fences().keySet());
-        return close(needed, Stamps.NONE)
+        return context.leaders()
+                .acrossMoves(map -> {
+                    Set<Integer> needed = new TreeSet<>(transition.shards(map.now()));
+                    needed.addAll(transition.fences(map.now()).keySet());
+                    return close(needed, Stamps.NONE);
+                })
                 .thenCompose(alive -> editor.order(subject, request.ticket(), draft -> propose(draft, feed, proposal)))
                 .thenCompose(recorded -> settle(proposal))
                 .thenCompose(settled -> requireCommitted(feed, request.ticket(), measured));
@@ -205,12 +209,15 @@ final class LayoutChanger {
         context.loop().schedule(DEADLINE_MICROS, () -> highest.complete(OptionalLong.empty()));
         Futures.whenDone(
                 context.loop(),
-                placeFences(feed, proposal, transition).thenCompose(all -> {
-                    long stamp = all.stream()
-                            .mapToLong(Stamped::stamp)
-                            .reduce(feed.layout().since() + 1, Math::max);
-                    return close(transition.shards(), stamp).thenApply(closed -> stamp);
-                }),
+                context.leaders()
+                        .acrossMoves(map -> placeFences(feed, proposal, transition, map.now())
+                                .thenCompose(all -> {
+                                    long stamp = all.stream()
+                                            .mapToLong(Stamped::stamp)
+                                            .reduce(feed.layout().since() + 1, Math::max);
+                                    return close(transition.shards(map.now()), stamp)
+                                            .thenApply(closed -> stamp);
+                                })),
                 stamp -> highest.complete(OptionalLong.of(stamp)),
                 refusal -> highest.complete(OptionalLong.empty()));
         return highest;
@@ -220,17 +227,18 @@ final class LayoutChanger {
      * Returns the stamps that the move must not lie below. Once the fences stand, no reader can take the present end of
      * those streams. One that has done so must get all that was acknowledged by then, so the giving shards count too.
      */
-    private CompletableFuture<List<Stamped>> placeFences(Feed feed, Proposal proposal, Transition transition) {
+    private CompletableFuture<List<Stamped>> placeFences(
+            Feed feed, Proposal proposal, Transition transition, Owners owners) {
         List<CompletableFuture<Stamped>> fences = new ArrayList<>();
         transition
-                .fences()
+                .fences(owners)
                 .forEach((home, streams) ->
                         fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number()))));
         if (fences.isEmpty()) { // It only adds streams that get nothing, so any recent stamp will do.
-            fences.add(context.leaders().call(new Close(feed.homes().get(0), Stamps.NONE)));
+            fences.add(context.leaders().call(new Close(owners.shardAt(feed.homeSlot(0)), Stamps.NONE)));
         }
         return Futures.all(fences)
-                .thenCompose(placed -> close(transition.shards(), Stamps.NONE)
+                .thenCompose(placed -> close(transition.shards(owners), Stamps.NONE)
                         .thenApply(ends ->
                                 Stream.concat(placed.stream(), ends.stream()).toList()));
     }

@@ -1,16 +1,13 @@
 package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import braid.host.Worker;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
-import braid.model.SlotShards;
-import braid.model.View;
+import braid.model.ShardRange;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.reshape.Layouts;
@@ -22,10 +19,11 @@ import braid.shard.ShardProtocol.Earliest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +40,7 @@ final class LoadMeter {
     private final Worker calculator;
     private final Feed feed;
     private final Slots slots;
-    private final Map<Integer, PartitionSet> partitionsByShard;
+
     private final long windowMillis;
     private long since;
 
@@ -52,7 +50,7 @@ final class LoadMeter {
         this.calculator = context.host().calculator();
         this.feed = feed;
         this.slots = new Slots(feed);
-        this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING);
+
         this.windowMillis = windowSeconds * 1000L;
     }
 
@@ -91,22 +89,27 @@ final class LoadMeter {
     }
 
     private CompletableFuture<List<SlotGroup>> weigh(List<SlotGroup> grains) {
-        Map<Integer, List<SlotGroup>> byShard =
-                grains.stream().collect(groupingBy(SlotGroup::shard, TreeMap::new, toList()));
-        return Futures.all(byShard.entrySet().stream()
-                        .map(each -> weigh(each.getKey(), each.getValue()))
-                        .toList())
-                .thenApply(shards -> shards.stream().flatMap(List::stream).toList());
+        return leaders.acrossMoves(map -> Futures.all(map.above(since).ranges().stream()
+                        .map(range -> weigh(range, grains))
+                        .toList()))
+                .thenApply(shards -> {
+                    Map<SlotGroup, Long> weights = new HashMap<>();
+                    shards.forEach(each -> each.forEach((grain, weight) -> weights.merge(grain, weight, Long::sum)));
+                    return grains.stream()
+                            .map(grain -> grain.weighing(weights.getOrDefault(grain, 0L)))
+                            .toList();
+                });
     }
 
-    /** Where retention has cut into the window, what is left of it counts. */
-    private CompletableFuture<List<SlotGroup>> weigh(int shard, List<SlotGroup> grains) {
-        PartitionSet partitions = partitionsByShard.get(shard);
-        if (partitions == null) {
-            return completedFuture(
-                    grains.stream().map(grain -> grain.weighing(0)).toList());
-        }
-        return calculator.submit(() -> cutsOf(grains)).thenCompose(cuts -> weigh(shard, partitions, grains, cuts));
+    /** Returns the changes that one shard has had of each grain that reaches into it. */
+    private CompletableFuture<Map<SlotGroup, Long>> weigh(ShardRange range, List<SlotGroup> all) {
+        List<SlotGroup> grains = all.stream()
+                .filter(grain -> range.overlaps(grain.from(), grain.to()))
+                .toList();
+        PartitionSet partitions = slots.partitionsIn(new SlotGroup(range.from(), range.to(), 0));
+        return grains.isEmpty() || partitions.isEmpty()
+                ? completedFuture(Map.of())
+                : calculator.submit(() -> cutsOf(grains)).thenCompose(cuts -> weigh(range, partitions, grains, cuts));
     }
 
     private long[] cutsOf(List<SlotGroup> grains) {
@@ -117,17 +120,20 @@ final class LoadMeter {
                 .toArray();
     }
 
-    private CompletableFuture<List<SlotGroup>> weigh(
-            int shard, PartitionSet partitions, List<SlotGroup> grains, long[] cuts) {
+    /** Where retention has cut into the window, what is left of it counts. */
+    private CompletableFuture<Map<SlotGroup, Long>> weigh(
+            ShardRange range, PartitionSet partitions, List<SlotGroup> grains, long[] cuts) {
+        int shard = range.shard();
+        long start = Math.max(since, range.since());
         return leaders.call(new Earliest(shard, partitions))
-                .thenCompose(earliest -> count(new Count(shard, partitions, Math.max(since, earliest.stamp()), cuts)))
-                .thenCompose(then -> count(new Count(shard, partitions, Long.MAX_VALUE, cuts))
+                .thenCompose(earliest -> count(new Count(shard, partitions, Math.max(start, earliest.stamp()), cuts)))
+                .thenCompose(then -> count(new Count(shard, partitions, range.until(), cuts))
                         .thenCompose(now -> calculator.submit(() -> grains.stream()
-                                .map(grain ->
-                                        grain.weighing(Math.max(0, sum(grain, cuts, now) - sum(grain, cuts, then))))
-                                .toList())))
+                                .collect(Collectors.toMap(
+                                        grain -> grain,
+                                        grain -> Math.max(0, sum(grain, cuts, now) - sum(grain, cuts, then)))))))
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                        ? weigh(shard, grains) // A trim came between the questions.
+                        ? weigh(range, grains) // A trim came between the questions.
                         : CompletableFuture.failedFuture(error));
     }
 

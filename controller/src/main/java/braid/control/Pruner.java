@@ -13,7 +13,8 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
-import braid.model.SlotShards;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +52,7 @@ final class Pruner {
     private static final int MAX_LAYOUTS_A_ROUND = 256;
 
     /** What one shard has of a feed, and the stamp of the last change that it has trimmed of that. */
-    private record Part(int shard, PartitionSet partitions, long trimmed) {}
+    private record Part(ShardRange range, PartitionSet partitions, long trimmed, ShardMap map) {}
 
     private final NodeContext context;
     private final Leaders leaders;
@@ -100,11 +102,12 @@ final class Pruner {
     }
 
     private CompletableFuture<List<Part>> partsOf(Feed feed) {
-        List<CompletableFuture<Part>> parts =
-                feed.partitionsOf(View.WHOLE_FEED, feed.layout(), SlotShards.FOUNDING).entrySet().stream()
-                        .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
-                                .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
-                        .toList();
+        ShardMap map = catalog.shardMap();
+        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), map).entrySet().stream()
+                .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
+                        .thenApply(earliest -> new Part(
+                                requireNonNull(map.range(each.getKey())), each.getValue(), earliest.stamp(), map)))
+                .toList();
         return Futures.all(parts);
     }
 
@@ -135,29 +138,45 @@ final class Pruner {
     }
 
     /** Closes the stamp first, or a shard with a slow clock could yet save a change below it. */
-    private CompletableFuture<Boolean> keepsChangeThrough(Part part, long stamp) {
+    private CompletableFuture<Boolean> keepsChangeThrough(Part part, long end) {
+        long stamp = Math.min(end, part.range.until());
+        if (part.range.since() >= stamp) {
+            return completedFuture(false);
+        }
 
-        return leaders.call(new Close(part.shard, stamp))
-                .thenCompose(closed -> leaders.call(new CountKept(part.shard, part.partitions, stamp)))
+        return leaders.call(new Close(part.range.shard(), stamp))
+                .thenCompose(closed -> leaders.call(new CountKept(part.range.shard(), part.partitions, stamp)))
                 .thenApply(kept -> kept.stamp() != stamp || kept.changes() > 0);
     }
 
     private CompletableFuture<Void> drop(Feed feed, List<Part> parts, int count) {
         long oldestKept = feed.keptLayouts().get(count).version();
         long since = feed.keptLayouts().get(count).since();
-        return Futures.all(feed.homes().stream()
+        return Futures.all(IntStream.range(0, feed.homes().size())
+                        .mapToObj(stream -> catalog.shardMap().now().shardAt(feed.homeSlot(stream)))
                         .distinct()
                         .map(home -> Fences.mergeThrough(leaders, home, feed.id(), oldestKept))
                         .toList())
                 .thenCompose(merged -> Futures.all(parts.stream()
                         .filter(part -> part.trimmed != Stamps.NONE)
-                        .map(part -> leaders.call(new NoteEmptied(part.shard, feed.id(), oldestKept, since)))
+                        .map(part -> leaders.call(new NoteEmptied(part.range.shard(), feed.id(), oldestKept, since))
+                                .thenApply(note -> withoutInheritedFloor(feed, part, note)))
                         .toList()))
                 .thenCompose(notes -> context.host()
                         .worker(PlacementPlanner.WORKER)
                         .submit(() -> Pruning.drop(feed, count, lastChangesIn(notes))))
                 .thenCompose(pruned -> editor.edit(draft -> record(draft, feed, pruned)))
                 .thenRun(() -> LOG.info("Feed {} keeps its layouts from number {} on", feed.name(), oldestKept));
+    }
+
+    /** A successor cannot tell which streams had the changes before its beginning. Predecessors that still answer for those can. */
+    private static LastChanges withoutInheritedFloor(Feed feed, Part part, LastChanges note) {
+        long floor = note.floor().stamp();
+        boolean othersAnswer = floor != Stamps.NONE
+                && floor <= part.range.since()
+                && !feed.partitionsOf(View.WHOLE_FEED, feed.layout(), part.map.at(floor))
+                        .containsKey(part.range.shard());
+        return othersAnswer ? new LastChanges(Position.START, note.lasts()) : note;
     }
 
     private static IntFunction<Position> lastChangesIn(List<LastChanges> notes) {

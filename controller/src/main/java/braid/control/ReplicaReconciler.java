@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.link.Futures;
@@ -56,13 +57,17 @@ final class ReplicaReconciler {
     /** A node that is only a target starts one too: it may be a voter already, and have lost its disk since. */
     void startReplicas() {
         boolean isKnown = joiner.isKnownHere();
+        List<Integer> forming = catalog.all(RangeMove.UNDER_WAY, "").stream()
+                .filter(move -> move.isForming(catalog))
+                .flatMap(move -> move.successors().stream().map(RangeMove.Successor::shard))
+                .toList();
         for (Holding holding : catalog.holdings()) {
             // Recording a new address takes a leader of the catalog, and electing that may take this node's vote.
             if (!isKnown && (holding.shard() != Catalog.SHARD || catalog.member(context.self()) == null)) {
                 continue;
             }
-            boolean neverLed =
-                    holding.shard() != Catalog.SHARD && !catalog.charter().formed();
+            boolean neverLed = forming.contains(holding.shard())
+                    || (holding.shard() != Catalog.SHARD && !catalog.charter().formed());
             // An old copy can say that a shard is new when it has a history, and must not start a second.
             if (holding.nodes().contains(context.self()) && (!neverLed || catalog.hasBeenCurrent())) {
                 replicas.ensure(holding.shard(), Members.of(holding.voters()), neverLed);

@@ -89,16 +89,17 @@ final class SettingsEditor {
                     .mapToLong(Report::historyBytes)
                     .max()
                     .orElse(0);
-            return Futures.all(IntStream.range(0, sooner ? catalog.foundingShards() : 0)
-                            .mapToObj(shard -> countOld(after.retentionMillis(), endsAPause, shard))
+            List<Integer> shards = sooner ? catalog.shardIds() : List.of();
+            return Futures.all(shards.stream()
+                            .map(shard -> countOld(after.retentionMillis(), endsAPause, shard))
                             .toList())
                     .thenApply(counts -> new SettingsChange(
                             before,
                             after,
                             counts.stream().mapToLong(count -> count.orElse(0)).sum(),
                             IntStream.range(0, counts.size())
-                                    .filter(shard -> counts.get(shard).isEmpty())
-                                    .boxed()
+                                    .filter(i -> counts.get(i).isEmpty())
+                                    .mapToObj(shards::get)
                                     .toList(),
                             after.limitsSize() ? Math.max(0, fullest - after.retentionBytes()) : 0,
                             asked.retentionMillis() == null ? List.of() : census.lostTables(catalog)));

@@ -9,7 +9,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
 import braid.shard.DateProtocol.SpreadShifts;
-import braid.shard.ShardProtocol.Close;
+import braid.shard.MoveProtocol.CloseLog;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
@@ -54,17 +54,18 @@ final class StampSync {
             return completedFuture(null);
         }
         lastRoundMicros = now;
-        return Futures.all(IntStream.range(0, context.catalog().foundingShards())
-                        .mapToObj(shard -> ask(new ReadClosedStamp(shard)))
+        List<Integer> shards = context.catalog().shardIds();
+        return Futures.all(shards.stream()
+                        .map(shard -> ask(new ReadClosedStamp(shard)))
                         .toList())
-                .thenCompose(this::closeAtHighest);
+                .thenCompose(closed -> closeAtHighest(shards, closed));
     }
 
-    private CompletableFuture<List<Long>> closeAtHighest(List<Long> closed) {
+    private CompletableFuture<List<Long>> closeAtHighest(List<Integer> shards, List<Long> closed) {
         long highest = Collections.max(closed);
         return Futures.all(IntStream.range(0, closed.size())
-                .filter(shard -> closed.get(shard) != Stamps.NONE && closed.get(shard) < highest)
-                .mapToObj(shard -> ask(new Close(shard, highest)))
+                .filter(i -> closed.get(i) != Stamps.NONE && closed.get(i) < highest)
+                .mapToObj(i -> ask(new CloseLog(shards.get(i), highest)))
                 .toList());
     }
 

@@ -22,7 +22,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /** Asks the shards what a table would lose by a shorter retention or a drop. A shard that is down goes uncounted. */
 final class TableLosses {
@@ -102,8 +101,7 @@ final class TableLosses {
 
     private CompletableFuture<Map<Integer, Long>> askEach(Function<Integer, CompletableFuture<Long>> question) {
         Map<Integer, Long> answers = new TreeMap<>();
-        return Futures.all(IntStream.range(0, catalog.foundingShards())
-                        .boxed()
+        return Futures.all(catalog.shardIds().stream()
                         .filter(shard -> !silent.contains(shard))
                         .map(shard -> question.apply(shard)
                                 .thenAccept(answer -> answers.put(shard, answer))

@@ -8,8 +8,8 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.model.Dates;
 import braid.model.Feed;
+import braid.model.ShardRange;
 import braid.model.Stamps;
-import braid.model.Table;
 import braid.model.TableStamps;
 import braid.monitor.ProbeProtocol.Kept;
 import braid.monitor.ProbeProtocol.Led;
@@ -246,12 +246,16 @@ final class Probe {
         long partitions = 0;
         for (Feed feed : catalog.feeds()) {
             for (Shard shard : feed.isTable() ? led : List.<Shard>of()) {
-                long from = shard.id() * Table.SLOTS_PER_SHARD;
-                long[] range = feed.tables()
-                        .get(0)
-                        .partitionsIn(from, from + Table.SLOTS_PER_SHARD)
-                        .bounds();
-                partitions += range.length == 0 ? 0 : range[1] - range[0];
+                ShardRange slots = catalog.shardMap().range(shard.id());
+                long[] bounds = slots == null || !slots.isOpen()
+                        ? new long[0]
+                        : feed.tables()
+                                .get(0)
+                                .partitionsIn(slots.from(), slots.to())
+                                .bounds();
+                for (int i = 0; i < bounds.length; i += 2) {
+                    partitions += bounds[i + 1] - bounds[i];
+                }
             }
         }
         return partitions;

@@ -12,7 +12,6 @@ import braid.config.NodeConfig;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Losses;
 import braid.model.Feed;
-import braid.model.SlotShards;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,15 +92,15 @@ public final class Assessment {
     }
 
     /** Returns, by shard, the streams that cannot advance without it. */
-    public static Map<Integer, List<Stalled>> streamsByShard(List<Feed> feeds) {
+    public static Map<Integer, List<Stalled>> streamsByShard(Catalog catalog) {
         Map<Integer, List<Stalled>> byShard = new HashMap<>();
-        for (Feed feed : feeds) {
+        for (Feed feed : catalog.feeds()) {
             Map<Integer, List<Integer>> streams = new HashMap<>();
             List<BitSet> shardsOf =
                     Stream.generate(BitSet::new).limit(feed.streams()).toList();
-            feed.markShards(feed.layout(), SlotShards.FOUNDING, shardsOf::get);
+            feed.markShards(feed.layout(), catalog.shardMap(), shardsOf::get);
             for (int stream = 0; stream < feed.streams(); stream++) {
-                shardsOf.get(stream).set(feed.homes().get(stream));
+                shardsOf.get(stream).set(catalog.shardMap().now().shardAt(feed.homeSlot(stream)));
                 for (int shard : shardsOf.get(stream).stream().toArray()) {
                     streams.computeIfAbsent(shard, key -> new ArrayList<>()).add(stream);
                 }
@@ -136,8 +134,8 @@ public final class Assessment {
                     + ". The shards that have their changes trim nothing. " + SALVAGE_TABLES);
         }
         census.reports().forEach(report -> assess(report.node(), report.losses()));
-        boolean available = catalog.charter().formed()
-                && IntStream.range(0, catalog.foundingShards()).allMatch(this::takesWrites);
+        boolean available =
+                catalog.charter().formed() && catalog.shardIds().stream().allMatch(this::takesWrites);
         return new ClusterStatus(
                 catalog.cluster(),
                 available,
@@ -352,7 +350,7 @@ public final class Assessment {
 
     private List<Stalled> stalledBy(int shard) {
         if (streamsByShard == null) {
-            streamsByShard = streamsByShard(catalog.feeds());
+            streamsByShard = streamsByShard(catalog);
         }
         return streamsByShard.getOrDefault(shard, List.of());
     }

@@ -81,9 +81,15 @@ public final class PlacementPlanner {
         holdings.forEach(this::enter);
     }
 
+    /** Returns only the changes that restore three copies in different zones. */
+    List<Holding> repairs() {
+        List.copyOf(holdings.values()).forEach(this::repair);
+        return changes;
+    }
+
     /** Returns the holdings to change. */
     public List<Holding> plan() {
-        List.copyOf(holdings.values()).forEach(this::repair);
+        repairs();
         int least = leastLoad(takers);
         // Usually there are few, and then a round is quick however many nodes could take from them.
         List<Integer> givers =

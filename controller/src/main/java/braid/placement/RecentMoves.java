@@ -25,8 +25,13 @@ final class RecentMoves {
                         catalog.all(RangeMove.DONE, "").stream()
                                 .sorted(newestFirst)
                                 .limit(MOST_DONE)
-                                .map(move -> describe(move, millisOf(move, catalog))))
+                                .map(move -> describe(move, catalog)))
                 .toList();
+    }
+
+    /** Describes one that is done. */
+    static MoveStatus describe(RangeMove done, Catalog catalog) {
+        return describe(done, millisOf(done, catalog));
     }
 
     private static long millisOf(RangeMove done, Catalog catalog) {

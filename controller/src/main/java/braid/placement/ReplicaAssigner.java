@@ -2,10 +2,13 @@ package braid.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
+import braid.host.Worker;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Arrived;
@@ -13,15 +16,18 @@ import braid.metadata.ControlProtocol.CaughtUp;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.Surveyor;
+import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.placement.PlacementPlanner.Copy;
+import braid.placement.ShardSpread.Wanted;
 import braid.replication.ReplicaStatus;
 import braid.shard.Shards;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,6 +36,9 @@ import org.slf4j.LoggerFactory;
 /**
  * On the catalog's leader: sets the targets that the {@link PlacementPlanner} chooses, and records when a shard has arrived. Each
  * shard's own leader does the moving, in its {@link braid.control.ReplicaReconciler}.
+ *
+ * <p>If moves are switched on, it copies history only to restore three copies. The shards that take changes then reach their nodes by a
+ * {@link RangeMove}, as the {@link ShardSpread} wants.
  */
 public final class ReplicaAssigner {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaAssigner.class);
@@ -41,23 +50,26 @@ public final class ReplicaAssigner {
     /** Nodes are usually added together, and make a better replica set if they are planned for together. */
     private static final long GATHER_MICROS = 3_000_000;
 
-    private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes) {}
+    private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes, List<Wanted> moves) {}
 
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Surveyor surveyor;
+    private final RangeMover mover;
     private final StalledCopies stalls = new StalledCopies();
     private int nodesSeen = Integer.MAX_VALUE;
     private long gatherUntil = Long.MIN_VALUE;
     private long plannedVersion = Stamps.NONE;
     private long planAgainAt = Long.MAX_VALUE;
 
-    public ReplicaAssigner(NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+    public ReplicaAssigner(
+            NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor, RangeMover mover) {
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
         this.surveyor = surveyor;
+        this.mover = mover;
     }
 
     public void start(Shards shards) {
@@ -94,7 +106,8 @@ public final class ReplicaAssigner {
                                 shard -> canBeCopied(shard, census),
                                 stalled);
                     })
-                    .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
+                    .thenCompose(
+                            plan -> editor.edit(draft -> carryOut(draft, plan)).thenCompose(done -> startMoves(plan)));
         });
     }
 
@@ -107,7 +120,8 @@ public final class ReplicaAssigner {
     private CompletableFuture<Boolean> isQuiet() {
         return !stalls.shunned().isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
-                : plan(node -> true, shard -> true, Set.of()).thenApply(plan -> plan.changes.isEmpty());
+                : plan(node -> true, shard -> true, Set.of())
+                        .thenApply(plan -> plan.changes.isEmpty() && plan.moves.isEmpty());
     }
 
     /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
@@ -115,12 +129,68 @@ public final class ReplicaAssigner {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
         Set<Integer> shunned = stalls.shunned();
-        return context.host()
-                .worker(PlacementPlanner.WORKER)
-                .submit(() -> new Plan(
-                        members,
-                        holdings,
-                        new PlacementPlanner(members, holdings, isFit, isLed, shunned::contains, stalled).plan()));
+        Function<List<Holding>, PlacementPlanner> planner =
+                some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled);
+        Worker worker = context.host().worker(PlacementPlanner.WORKER);
+        if (!context.config().tuning().moves().areOn()) {
+            return worker.submit(
+                    () -> new Plan(members, holdings, planner.apply(holdings).plan(), List.of()));
+        }
+        ShardSpread spread = ShardSpread.of(catalog, isFit);
+        boolean isStill = !mover.isMoving() && holdings.stream().noneMatch(Holding::isMoving);
+        // These have no history left, but still keep groups and intakes.
+        List<Holding> retired = holdings.stream()
+                .filter(holding ->
+                        holding.shard() != Catalog.SHARD && catalog.shardMap().range(holding.shard()) == null)
+                .toList();
+        return worker.submit(() -> {
+            List<Holding> repairs = planner.apply(holdings).repairs();
+            return isStill && repairs.isEmpty()
+                    ? new Plan(
+                            members,
+                            holdings,
+                            planner.apply(retired).plan(),
+                            spread.plan().stream()
+                                    .filter(wanted ->
+                                            isLed.test(wanted.shard().range().shard()))
+                                    .toList())
+                    : new Plan(members, holdings, repairs, List.of());
+        });
+    }
+
+    private CompletableFuture<Done> startMoves(Plan plan) {
+        CompletableFuture<Done> all = completedFuture(new Done());
+        for (Wanted wanted : mover.hasFailedLately() ? List.<Wanted>of() : plan.moves) {
+            all = all.thenCompose(earlier -> startMove(wanted, plan));
+        }
+        return all;
+    }
+
+    /** A shard that can never pass its partitions on is copied instead. */
+    private CompletableFuture<Done> startMove(Wanted wanted, Plan plan) {
+        Holding basis =
+                Holding.at(wanted.shard().range().shard(), wanted.shard().nodes());
+        List<Integer> target = wanted.successors().get(0).nodes();
+        CompletableFuture<Boolean> canMove = !wanted.needsMove()
+                ? completedFuture(false)
+                : mover.requireFit(wanted.successors())
+                        .thenApply(fits -> true)
+                        .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.TOO_LARGE)
+                                        || Futures.isRefusal(error, ErrorCode.CONFLICT)
+                                ? completedFuture(false)
+                                : CompletableFuture.failedFuture(error));
+        return canMove.thenCompose(byMove -> editor.edit(draft -> {
+            if (!plan.members.equals(List.copyOf(catalog.members())) || !basis.equals(catalog.holding(basis.shard()))) {
+                return;
+            }
+            if (byMove) {
+                mover.plan(draft, List.of(basis.shard()), wanted.successors(), wanted.reason());
+            } else if (!basis.replicas().containsAll(target)) {
+                draft.put(new Holding(basis.shard(), basis.replicas(), target));
+            } else if (!basis.replicas().equals(target)) {
+                draft.put(Holding.at(basis.shard(), target));
+            }
+        }));
     }
 
     /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */

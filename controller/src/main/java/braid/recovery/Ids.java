@@ -21,8 +21,8 @@ import braid.replication.ReplicaStatus;
 import braid.shard.Fences;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Hands out the ids of tables and feeds. A catalog that was restored or forced back to life may have lost the last ones, while shards
@@ -92,8 +92,9 @@ public final class Ids {
         } else if (!catalog.charter().formed()) { // It may not know its shards yet, and would ask none.
             return CompletableFuture.failedFuture(justRecovered());
         }
-        return Futures.all(IntStream.range(0, catalog.foundingShards())
-                        .mapToObj(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))
+        List<Integer> asked = catalog.shardIds();
+        return Futures.all(asked.stream()
+                        .map(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))
                         .toList())
                 .exceptionally(error -> {
                     throw new BraidException(
@@ -102,6 +103,10 @@ public final class Ids {
                                     + Futures.cause(error).getMessage());
                 })
                 .thenCompose(answers -> editor.edit(draft -> {
+                    if (!asked.containsAll(catalog.shardIds())) {
+                        throw new BraidException(
+                                ErrorCode.BUSY, "Partitions have moved while the shards were asked for their ids.");
+                    }
                     LastIds last = LastIds.in(catalog);
                     if (!last.holdsFor(catalog)
                             && catalog.charter().epoch() == epoch
@@ -140,8 +145,13 @@ public final class Ids {
                 || Succession.of(catalog, shard.id()).lacks(shard.replica().term())) {
             throw justRecovered();
         }
-        return shard.close(Stamps.NONE)
-                .thenApply(closed -> new LastTable(shard.lastTable(), Fences.lastFeed(shard.registers())));
+        return shard.close(Stamps.NONE).thenApply(closed -> {
+            if (shard.span().hasEnded() && catalog.shardMap().isOpen(shard.id())) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE, "The successors of shard " + shard.id() + " are not on record yet.");
+            }
+            return new LastTable(shard.lastTable(), Fences.lastFeed(shard.registers()));
+        });
     }
 
     private LastIds prepared() {

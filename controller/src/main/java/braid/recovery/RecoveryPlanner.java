@@ -2,6 +2,7 @@ package braid.recovery;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
@@ -45,7 +46,7 @@ final class RecoveryPlanner {
     RecoveryPlanner(CatalogCopy catalog, Census census) {
         this.catalog = catalog;
         this.census = census;
-        this.streamsByShard = Assessment.streamsByShard(catalog.feeds());
+        this.streamsByShard = Assessment.streamsByShard(catalog);
         this.silent = catalog.members().stream()
                 .map(Schema.Member::node)
                 .filter(node -> !census.isUp(node))
@@ -64,9 +65,16 @@ final class RecoveryPlanner {
     /** Plans for every shard that is stuck, and for the catalog. */
     List<Recovered> planAll(int fallback) {
         return catalog.holdings().stream()
+                .filter(holding -> !mayBeCalledOff(holding.shard()))
                 .map(holding -> planIfStuck(holding.shard(), fallback))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** The successor of a move that is not decided needs no operator. */
+    private boolean mayBeCalledOff(int shard) {
+        return catalog.all(RangeMove.UNDER_WAY, "").stream()
+                .anyMatch(move -> !move.isDecided() && move.successor(shard) != null);
     }
 
     Recovered plan(int shard, int fallback) {
@@ -219,7 +227,7 @@ final class RecoveryPlanner {
         if (holding == null) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "There is no shard %d: the cluster has %d, from 0.".formatted(shard, catalog.foundingShards()));
+                    "There is no shard %d: the cluster has %s.".formatted(shard, Words.ranges(catalog.shardIds())));
         }
         Set<Integer> nodes = new TreeSet<>(holding.replicas());
         holding.target().stream()

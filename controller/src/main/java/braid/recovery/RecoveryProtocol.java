@@ -91,6 +91,7 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
             LogMarks.@Nullable Restore restore,
             long closed,
             RecoveryNote note,
-            LogMarks.@Nullable Restart partial)
+            LogMarks.@Nullable Restart partial,
+            boolean hasInherited)
             implements Message {}
 }

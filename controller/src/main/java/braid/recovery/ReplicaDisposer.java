@@ -14,6 +14,7 @@ import braid.metadata.Census;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
@@ -50,6 +51,7 @@ public final class ReplicaDisposer {
     private final CatalogSync spreader;
     private final LogComparer comparer;
     private final LostFiles lostFiles;
+    private final LostSuccessors lostSuccessors;
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
@@ -75,6 +77,7 @@ public final class ReplicaDisposer {
         this.spreader = spreader;
         this.comparer = new LogComparer(shards, context.peers());
         this.lostFiles = lostFiles;
+        this.lostSuccessors = new LostSuccessors(catalog, context.leaders());
     }
 
     public void start() {
@@ -134,7 +137,8 @@ public final class ReplicaDisposer {
             return;
         }
         List<Integer> due = replicas.statuses().stream()
-                .filter(replica -> isUnwanted(replica) || isUnrecorded(replica))
+                .filter(replica ->
+                        isUnwanted(replica) || isUnrecorded(replica) || lostSuccessors.mayInclude(replica.shard()))
                 .map(ReplicaStatus::shard)
                 .toList();
         if (due.isEmpty()) {
@@ -155,6 +159,7 @@ public final class ReplicaDisposer {
      */
     private CompletableFuture<?> dispose(List<Integer> due, boolean wholly) {
         return catalog.refresh()
+                .thenCompose(current -> lostSuccessors.confirm(due))
                 .handle((done, behind) -> behind == null)
                 .thenCompose(fresh -> (wholly ? catalog.save() : completedFuture(null))
                         .thenCompose(saved -> surveyor.survey(due.stream()
@@ -210,6 +215,10 @@ public final class ReplicaDisposer {
     /** Yields nothing while no node is seen to hold the shard's present history. */
     private CompletableFuture<Optional<Comparison>> compare(ReplicaStatus leftOut, Census census) {
         int shard = leftOut.shard();
+        if (lostSuccessors.include(shard)) {
+            long kept = comparer.hasChanges(leftOut) ? Stamps.NONE : Comparison.ALL;
+            return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), kept, true)));
+        }
         Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
             return completedFuture(Optional.empty());
@@ -255,6 +264,7 @@ public final class ReplicaDisposer {
                         .anyMatch(replica -> isLeftOut(replica)
                                 || isUnrecorded(replica)
                                 || isBeingGivenUp(catalog, context.self(), replica)
+                                || lostSuccessors.mayInclude(replica.shard())
                                 || hasYetToHearOfItsEra(replica));
     }
 
@@ -275,7 +285,11 @@ public final class ReplicaDisposer {
 
     private void discard(int shard) {
         LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
-        Holding holding = requireNonNull(catalog.holding(shard));
+        Holding holding = catalog.holding(shard);
+        if (holding == null) {
+            replicas.remove(shard);
+            return;
+        }
         if (isOverruled(requireNonNull(replicas.status(shard)))) {
             replicas.removeOverruled(shard, presentTerm(shard), Members.of(holding.replicas()));
         }
@@ -289,13 +303,17 @@ public final class ReplicaDisposer {
     private boolean isUnwanted(ReplicaStatus replica) {
         Holding holding = catalog.holding(replica.shard());
         boolean stillNeeded = replica.inTouch() && replica.members().isVoter(context.self());
-        return holding != null
-                && !isBeingTakenOver(replica.shard())
-                && (isLeftOut(replica) || !(stillNeeded || holding.nodes().contains(context.self())));
+        return holding == null
+                ? lostSuccessors.include(replica.shard())
+                : !isBeingTakenOver(replica.shard())
+                        && (isLeftOut(replica)
+                                || !(stillNeeded || holding.nodes().contains(context.self())));
     }
 
     private boolean isLeftOut(ReplicaStatus replica) {
-        return isBefore(replica, presentTerm(replica.shard())) || isOverruled(replica);
+        return isBefore(replica, presentTerm(replica.shard()))
+                || isOverruled(replica)
+                || lostSuccessors.include(replica.shard());
     }
 
     /** Returns whether a replica's era is above the shard's only by its number. Up to release 0.4.0, that was a count. */

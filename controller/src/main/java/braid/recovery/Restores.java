@@ -2,6 +2,7 @@ package braid.recovery;
 
 import static braid.protocol.Arguments.require;
 
+import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryId;
@@ -32,7 +33,10 @@ import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,7 +106,9 @@ public final class Restores {
         Runnable again = () -> context.loop().schedule(LOOK_MICROS, this::look);
         if ((catalog.hasNamedRestore() && editor.isLeading())
                 || shards.all().stream()
-                        .anyMatch(shard -> shard.isHeld() && shard.replica().isLeader())) {
+                        .anyMatch(shard -> shard.isHeld()
+                                && catalog.holding(shard.id()) != null
+                                && shard.replica().isLeader())) {
             Futures.whenDone(
                     context.loop(),
                     context.leaders().callOnce(new RestoreNoticed()),
@@ -114,6 +120,10 @@ public final class Restores {
     }
 
     private static CompletableFuture<LastStart> lastStartOf(Shard shard) {
+        if (shard.span().hasUnknownSuccessors()) {
+            return Futures.refused(
+                    ErrorCode.UNAVAILABLE, "The catalog is getting back the successors of shard " + shard.id() + ".");
+        }
         return shard.closeForRecord()
                 .thenApply(closed -> new LastStart(
                         shard.marks().coldStartAfter(),
@@ -121,7 +131,8 @@ public final class Restores {
                         shard.marks().restore(),
                         closed,
                         RecoveryNote.in(shard.registers()),
-                        shard.marks().partialRestart()));
+                        shard.marks().partialRestart(),
+                        shard.span().hasBegunInLog()));
     }
 
     private CompletableFuture<Done> recordNoticed() {
@@ -142,7 +153,7 @@ public final class Restores {
     private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
         for (int shard : request.shards()) {
-            require(shard >= 0 && shard < catalog.foundingShards(), "There is no shard %d.", shard);
+            require(shardsWithReplicas().contains(shard), "There is no shard %d.", shard);
         }
         CompletableFuture<Restored> recorded = askAll().thenCompose(starts -> announce(request, starts));
         return request.preview()
@@ -150,7 +161,7 @@ public final class Restores {
                 : recorded.thenCompose(restored -> awaitNotes().thenApply(noted -> restored));
     }
 
-    private CompletableFuture<Restored> announce(RecordRestore request, List<LastStart> starts) {
+    private CompletableFuture<Restored> announce(RecordRestore request, SortedMap<Integer, LastStart> starts) {
         long dueFrom = Collections.min(keptBy(starts, request));
         long kept = dueFrom != Recovery.SPARED
                 ? dueFrom
@@ -177,32 +188,50 @@ public final class Restores {
                 context.loop(),
                 NOTE_MICROS,
                 () -> askAll().thenAccept(starts -> {
-                    for (int shard = 0; shard < starts.size(); shard++) {
-                        if (starts.get(shard).note().records().size()
+                    for (Map.Entry<Integer, LastStart> start : starts.entrySet()) {
+                        if (start.getValue().note().records().size()
                                 < catalog.recoveries().size()) {
                             throw new BraidException(
-                                    ErrorCode.UNAVAILABLE, "Shard " + shard + " has not heard of the restore yet.", 50);
+                                    ErrorCode.UNAVAILABLE,
+                                    "Shard " + start.getKey() + " has not heard of the restore yet.",
+                                    50);
                         }
                     }
                 }));
     }
 
-    private CompletableFuture<List<LastStart>> askAll() {
-        return Futures.all(IntStream.range(0, catalog.foundingShards())
-                .mapToObj(shard -> context.leaders().call(new ReadLastStart(shard)))
-                .toList());
+    private CompletableFuture<SortedMap<Integer, LastStart>> askAll() {
+        SortedMap<Integer, LastStart> starts = new TreeMap<>();
+        return Futures.all(shardsWithReplicas().stream()
+                        .map(shard -> context.leaders()
+                                .call(new ReadLastStart(shard))
+                                .thenAccept(start -> starts.put(shard, start)))
+                        .toList())
+                .thenApply(all -> starts);
+    }
+
+    /** That includes the successors of a move that is under way. */
+    private List<Integer> shardsWithReplicas() {
+        return catalog.holdings().stream()
+                .map(Schema.Holding::shard)
+                .filter(shard -> shard != Catalog.SHARD)
+                .toList();
     }
 
     /**
      * Returns the stamp up to which each shard is sure to be as it was. Spares the shards whose last start has its record,
      * since a second would void the offsets given out after it.
      */
-    private List<Long> keptBy(List<LastStart> starts, @Nullable RecordRestore announcement) {
+    private List<Long> keptBy(SortedMap<Integer, LastStart> starts, @Nullable RecordRestore announcement) {
         // Disks that go back must start anew. So where others have, a shard that has run since its log began is sound.
-        boolean anyRestarted = starts.stream().anyMatch(Restores::hasRestarted);
+        boolean anyRestarted = starts.values().stream().anyMatch(Restores::hasRestarted);
         List<Long> kept = new ArrayList<>();
-        for (int shard = 0; shard < starts.size(); shard++) {
+        for (int shard = 0; shard <= highestOf(starts); shard++) {
             LastStart start = starts.get(shard);
+            if (start == null) {
+                kept.add(Recovery.SPARED);
+                continue;
+            }
             LogMarks.Restore restore = unrecordedIn(shard, start);
             boolean isAnnounced = announcement != null
                     && (announcement.shards().isEmpty() || announcement.shards().contains(shard));
@@ -212,6 +241,10 @@ public final class Restores {
                             : isAnnounced ? keptAtUnrecordedStart(shard, start, anyRestarted) : Recovery.SPARED);
         }
         return kept;
+    }
+
+    private static int highestOf(SortedMap<Integer, LastStart> starts) {
+        return starts.isEmpty() ? -1 : starts.lastKey();
     }
 
     private long keptAtUnrecordedStart(int shard, LastStart start, boolean anyRestarted) {
@@ -233,27 +266,32 @@ public final class Restores {
     }
 
     private void record(
-            Draft draft, List<LastStart> starts, List<Folder> running, @Nullable RecordRestore announcement) {
+            Draft draft,
+            SortedMap<Integer, LastStart> starts,
+            List<Folder> running,
+            @Nullable RecordRestore announcement) {
         boolean announced = announcement != null;
         long ticket = announcement == null ? 0 : announcement.ticket();
         if (!announced && !catalog.hasNamedRestore()) {
             return;
         }
-        if (!starts.stream().allMatch(start -> start.note().isKnownTo(catalog))) {
+        if (!starts.keySet().containsAll(shardsWithReplicas())
+                || !starts.values().stream().allMatch(start -> start.note().isKnownTo(catalog))) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "The catalog is getting back records that it had lost.", 100);
         }
         List<Long> kept = keptBy(starts, announcement);
         List<Long> recordedAt = new ArrayList<>();
         List<Integer> noticedIn = new ArrayList<>();
-        for (int shard = 0; shard < starts.size(); shard++) {
-            LogMarks.Restore restore = unrecordedIn(shard, starts.get(shard));
+        for (int shard = 0; shard < kept.size(); shard++) {
+            LastStart start = starts.get(shard);
+            LogMarks.Restore restore = start == null ? null : unrecordedIn(shard, start);
             boolean isSpared = kept.get(shard) == Recovery.SPARED;
             if (restore == null && !isSpared) {
                 draft.noteLoss();
             }
             noticedIn.add(restore == null ? 0 : restore.id());
-            recordedAt.add(isSpared ? Stamps.NONE : starts.get(shard).closed());
+            recordedAt.add(start == null || isSpared ? Stamps.NONE : start.closed());
         }
         long id = HistoryId.draw(context.loop().random());
         boolean wentBack = kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED);
@@ -276,7 +314,11 @@ public final class Restores {
                     "Recording a restore, which keeps all up to {}",
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
-                    new Forced(0, restore, context.self(), List.of(), ticket),
+                    new Forced(0, restore, context.self(), List.of(), ticket)
+                            .amid(
+                                    catalog.shardMap(),
+                                    shard -> !(starts.containsKey(shard)
+                                            && starts.get(shard).hasInherited())),
                     catalog.recoveries().size());
         }
     }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
+import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
@@ -167,11 +168,12 @@ public final class ShardRecovery {
                 int shard = step.shard();
                 draft.put(
                         new Forced(
-                                0,
-                                Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
-                                step.survivor(),
-                                step.missing(),
-                                0),
+                                        0,
+                                        Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
+                                        step.survivor(),
+                                        step.missing(),
+                                        0)
+                                .amid(catalog.shardMap(), this::hasNotBegun),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(
@@ -186,6 +188,13 @@ public final class ShardRecovery {
                                 step.missing()));
             }
         }
+    }
+
+    /** Takes a shard that is not in the map. A catalog that has gone back may only have lost it. */
+    private boolean hasNotBegun(int shard) {
+        return shard < catalog.foundingShards()
+                || catalog.all(RangeMove.UNDER_WAY, "").stream()
+                        .anyMatch(move -> move.successor(shard) != null && move.history() == catalog.history());
     }
 
     private void finish(Draft draft, List<Outcome> outcomes) {

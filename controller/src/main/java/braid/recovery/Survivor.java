@@ -3,7 +3,9 @@ package braid.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Takeover;
 import braid.link.Futures;
@@ -18,6 +20,7 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Carries out the forced recoveries that the catalog has recorded for this node. It works from the catalog alone, so after
@@ -86,7 +89,22 @@ final class Survivor {
         replicas.forceRecover(
                 takeover.shard(),
                 List.of(context.self()),
-                Succession.of(catalog, takeover.shard()).term());
+                Succession.of(catalog, takeover.shard()).term(),
+                keptThrough(takeover.shard(), takeover.lastTerm()));
+    }
+
+    /**
+     * A log's doubtful tail is kept, unless the shard has ended under another leader. If that tail was never committed, the
+     * successors have given its sequence numbers to other changes, and have saved its retries.
+     */
+    private long keptThrough(int shard, long lastTerm) {
+        boolean mayClash = Stream.concat(
+                        catalog.all(RangeMove.DONE, "").stream(), catalog.all(RangeMove.UNDER_WAY, "").stream())
+                .anyMatch(move -> move.isDecided() && move.ending().contains(shard) && !move.endedIn(shard, lastTerm));
+        return catalog.recoveries().stream()
+                .filter(recovery -> mayClash && recovery.shard() == shard)
+                .mapToLong(Catalog.Recovery::stamp)
+                .reduce(Long.MAX_VALUE, (earlier, later) -> later);
     }
 
     private Outcome outcomeOf(Takeover over) {

@@ -2,13 +2,16 @@ package braid.reshape;
 
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.Owners;
 import braid.protocol.AdminProtocol.StreamChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,11 +34,17 @@ public final class Transition {
     }
 
     /** Returns the shards that have partitions which move. */
-    public List<Integer> shards() {
-        return moved().filter(grain -> grain.weight() > 0)
-                .map(SlotGroup::shard)
-                .distinct()
-                .toList();
+    public List<Integer> shards(Owners owners) {
+        Slots slots = new Slots(feed);
+        Set<Integer> shards = new TreeSet<>();
+        moved().filter(grain -> grain.weight() > 0)
+                .forEach(grain -> owners.forEachIn(grain.from(), grain.to(), (shard, from, to) -> {
+                    if (!shards.contains(shard)
+                            && !slots.partitionsIn(new SlotGroup(from, to, 0)).isEmpty()) {
+                        shards.add(shard);
+                    }
+                }));
+        return List.copyOf(shards);
     }
 
     public boolean changesNothing() {
@@ -46,11 +55,11 @@ public final class Transition {
      * Returns, by home shard, the streams to fence: those with a hand-off that a merger may already be serving. That
      * includes a retired stream that comes back, and leaves out one that the feed has never had.
      */
-    public SortedMap<Integer, List<Integer>> fences() {
+    public SortedMap<Integer, List<Integer>> fences(Owners owners) {
         SortedMap<Integer, List<Integer>> byHome = new TreeMap<>();
         for (int stream : after.streamsChangedFrom(before).get(0, feed.homes().size()).stream()
                 .toArray()) {
-            byHome.computeIfAbsent(feed.homes().get(stream), home -> new ArrayList<>())
+            byHome.computeIfAbsent(owners.shardAt(feed.homeSlot(stream)), home -> new ArrayList<>())
                     .add(stream);
         }
         return byHome;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.ShardMap;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
@@ -131,7 +132,8 @@ class LayoutsTest {
             };
             Transition transition = apply(after);
 
-            assertThat(transition.fences().values().stream().flatMap(List::stream))
+            assertThat(transition.fences(ShardMap.founding(feed.shards()).now()).values().stream()
+                            .flatMap(List::stream))
                     .containsExactlyInAnyOrderElementsOf(IntStream.range(0, existing)
                             .filter(stream -> after.handOffFrom(before, stream) != null)
                             .boxed()

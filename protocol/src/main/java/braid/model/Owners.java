@@ -12,6 +12,7 @@ public final class Owners implements SlotShards {
 
     private final int[] owners;
     private final List<Integer> shards;
+    private final boolean areFounding;
 
     /** Gives each slot to the first of some ranges that has it. Together they have every slot from 0 to their last. */
     Owners(List<ShardRange> oldestFirst) {
@@ -28,6 +29,7 @@ public final class Owners implements SlotShards {
                 .mapToInt(Integer::intValue)
                 .toArray();
         shards = Arrays.stream(owners).distinct().boxed().toList();
+        areFounding = oldestFirst.stream().allMatch(ShardRange::hasFoundingSlots);
     }
 
     /** Returns the shards in the order of their slots. */
@@ -40,7 +42,7 @@ public final class Owners implements SlotShards {
     }
 
     public int shardOf(Table table, int partition) {
-        return owners.length == 1 ? owners[0] : shardAt(table.slotOf(partition));
+        return areFounding ? table.foundingShardOf(partition) : shardAt(table.slotOf(partition));
     }
 
     @Override

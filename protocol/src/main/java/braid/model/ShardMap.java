@@ -1,5 +1,7 @@
 package braid.model;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -114,6 +116,14 @@ public final class ShardMap implements SlotShards {
                 && range.since() != Stamps.NONE
                 && stamp <= range.since()
                 && before(shard).isEmpty();
+    }
+
+    /** Returns where a shard takes over for a reader at a position. What lies before that is its predecessors' to answer for. */
+    public Position startIn(int shard, Position reader) {
+        long since = requireNonNull(range(shard)).since();
+        return reader.completeStamp() >= since || since == Stamps.NONE || standsIn(shard, since)
+                ? reader
+                : Position.passed(since);
     }
 
     /** Returns whether a shard ended exactly at a stamp, so that the next stamp has other shards. */

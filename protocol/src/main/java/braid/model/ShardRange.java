@@ -30,6 +30,16 @@ public record ShardRange(int shard, long from, long to, long since, long until) 
         return slot >= from && slot < to;
     }
 
+    /** Returns whether a partition's slot is among these. */
+    public boolean has(Table table, int partition) {
+        return hasFoundingSlots() ? table.foundingShardOf(partition) == shard : contains(table.slotOf(partition));
+    }
+
+    /** It takes fewer divisions to find a partition's founding shard than its slot. */
+    boolean hasFoundingSlots() {
+        return from == shard * Table.SLOTS_PER_SHARD && to == from + Table.SLOTS_PER_SHARD;
+    }
+
     public boolean overlaps(long otherFrom, long otherTo) {
         return from < otherTo && otherFrom < to;
     }

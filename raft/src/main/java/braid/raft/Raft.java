@@ -365,6 +365,17 @@ public final class Raft {
         leadership = new Leadership(self, Map.of(), Members.of(List.of(self.node)), List.copyOf(voters));
     }
 
+    /** Gives up the entries above a stamp that are not known to be committed. {@link #forceRecover} must follow at once. */
+    public void giveUpAfter(long stamp) {
+        long kept = log.last().index();
+        while (kept > commitIndex() && log.entry(kept).stamp() > stamp) {
+            kept--;
+        }
+        if (kept < log.last().index()) {
+            log.truncateAfter(kept);
+        }
+    }
+
     /** Ends this replica for good. */
     public Tombstone remove() {
         stepDown();

@@ -217,7 +217,7 @@ public final class RaftLog {
         base = new Slot(new Entry(index, term, stamp, Bytes.EMPTY, null), payloadEnd);
     }
 
-    private void truncateAfter(long index) {
+    void truncateAfter(long index) {
         slots.subList((int) (index - baseIndex()), slots.size()).clear();
         termStarts.tailMap(entry(index).stamp(), false).clear();
         membersFrom.tailMap(index, false).clear();

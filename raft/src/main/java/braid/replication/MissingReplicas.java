@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * Speaks for the shards of which this node has no replica. Only the catalog or a leader's invitation makes one; a
@@ -25,10 +26,16 @@ final class MissingReplicas {
     /** Drawn again at each removal, so that an invitation from before it brings nothing back. */
     private long incarnation;
 
+    private IntPredicate isRetired = shard -> false;
+
     MissingReplicas(ReplicaEnvironment node, BiConsumer<Integer, HardState> start) {
         this.node = node;
         this.start = start;
         this.incarnation = node.loop().random().nextLong() | 1;
+    }
+
+    void ignore(IntPredicate retired) {
+        isRetired = retired;
     }
 
     void remember(int shard, Tombstone tombstone) {
@@ -70,7 +77,7 @@ final class MissingReplicas {
 
     void receive(int from, RaftMessage raftMessage) {
         int shard = raftMessage.shard();
-        if (burying.contains(shard)) {
+        if (burying.contains(shard) || isRetired.test(shard)) {
             return;
         }
         Tombstone tombstone = tombstones.get(shard);

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -262,6 +263,11 @@ public final class Replicas {
         }
     }
 
+    /** Says which shards are gone for good. Their last replicas must not rebuild those that were removed first. */
+    public void neverRebuild(IntPredicate retired) {
+        absences.ignore(retired);
+    }
+
     /** Deletes this node's replica of a shard, and starts an empty one in a term. */
     public void startAnew(int shard, long term, Members members) {
         remove(shard);
@@ -396,6 +402,11 @@ public final class Replicas {
      * @param knownTerm of the latest era that the shard is known to have had, or 0
      */
     public void forceRecover(int shard, List<Integer> voters, long knownTerm) {
+        forceRecover(shard, voters, knownTerm, Long.MAX_VALUE);
+    }
+
+    /** Does the same without the entries above a stamp, unless they are known to be committed. */
+    public void forceRecover(int shard, List<Integer> voters, long knownTerm, long throughStamp) {
         requireVoters(voters);
         HostedReplica replica = byShard.get(shard);
         if (replica == null) {
@@ -408,7 +419,10 @@ public final class Replicas {
             throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " is being copied to this node. Try again.");
         }
         LOG.warn("Forcing the recovery of shard {} from this node's log: {}", shard, replica.status());
-        replica.command(raft -> raft.forceRecover(voters, knownTerm, loop.wallMicros()));
+        replica.command(raft -> {
+            raft.giveUpAfter(throughStamp);
+            raft.forceRecover(voters, knownTerm, loop.wallMicros());
+        });
     }
 
     private static void requireVoters(List<Integer> voters) {

@@ -67,13 +67,13 @@ public final class EndPositions {
     }
 
     /** Takes positions in stream order. */
-    static Bytes encode(List<Position> endPositions) {
+    public static Bytes encode(List<Position> endPositions) {
         Writer writer = new Writer(12 * endPositions.size());
         endPositions.forEach(end -> writer.accept(end.stamp(), end.partition(), end.sequence()));
         return writer.toBytes();
     }
 
-    static List<Position> decode(Bytes bytes, PartitionSet wanted) {
+    public static List<Position> decode(Bytes bytes, PartitionSet wanted) {
         List<Position> endPositions = new ArrayList<>();
         forEach(bytes, (stamp, partition, sequence) -> {
             if (wanted.contains(partition)) {

@@ -54,6 +54,13 @@ public record Manifest(
     public static final Manifest EMPTY =
             new Manifest(VERSION, 0, 0, 0, 0, TableStamps.NONE, new EndPositions(Bytes.EMPTY));
 
+    /** Returns the history of a shard that goes on from others' ends, which are in stream order, as if it had trimmed their changes. */
+    public static Manifest inheriting(List<Position> ends) {
+        long last = ends.isEmpty() ? 0 : ends.get(ends.size() - 1).stamp();
+        return new Manifest(
+                VERSION, last, last, 0, 0, TableStamps.ofAll(last), new EndPositions(EndPositions.encode(ends)));
+    }
+
     public static Manifest decode(Bytes state) {
         Stored stored = Records.decode(Stored.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
         if (stored.version < 1 || stored.version > VERSION_WITH_TABLE_TRIMS) {

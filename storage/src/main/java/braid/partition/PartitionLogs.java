@@ -235,7 +235,26 @@ public final class PartitionLogs {
 
     /** Replaces everything by another replica's state, whose files have been copied here. */
     public void restore(Bytes state) {
-        Manifest manifest = Manifest.decode(state);
+        goOnFrom(Manifest.decode(state));
+    }
+
+    /** Goes on from other shards' {@linkplain #endsOf ends}, which are in stream order. It must come before the first change. */
+    public void inherit(List<Position> ends) {
+        check(live.lastStamp() == 0, "a shard with changes cannot inherit partitions");
+        goOnFrom(Manifest.inheriting(ends));
+    }
+
+    /** Returns where those of some partitions end that have ever had a change, in no order. Reads no file. */
+    public List<Position> endsOf(PartitionSet partitions) {
+        return live.endsOf(partitions);
+    }
+
+    /** Leaves all that the files have to them, since no live reader will come. */
+    public void forgetDurable() {
+        live.forgetThrough(history.durable().through());
+    }
+
+    private void goOnFrom(Manifest manifest) {
         live = new LiveLogs(manifest.lastPositions(), visits);
         sealedAt = live.lastStamp();
         history.restore(manifest);

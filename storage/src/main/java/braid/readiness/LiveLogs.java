@@ -155,6 +155,13 @@ public final class LiveLogs {
         return Arrays.stream(byRun).filter(Objects::nonNull).toList();
     }
 
+    /** Returns where those of some partitions end that have ever had a change, in no order. */
+    public List<Position> endsOf(PartitionSet partitions) {
+        return readiness.readyAfter(Position.endOf(Stamps.NONE), partitions).stream()
+                .map(PartitionLog::endPosition)
+                .toList();
+    }
+
     /** Returns the stamp of the last change. */
     public long lastStamp() {
         return lastStamp;
