@@ -212,7 +212,7 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)))
                 .thenCompose(first -> {
                     IntFunction<TableStamps> gone = shard -> given.values().stream()
-                            .filter(other -> !other.silent().contains(shard))
+                            .filter(other -> !other.silent().contains(shard) && map.before(shard).stream().noneMatch(ended -> other.silent().contains(ended.shard())))
                             .map(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).byTable(), TableStamps::max);
                     boolean isTrimmedBySize =

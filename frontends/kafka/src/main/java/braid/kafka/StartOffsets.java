@@ -261,7 +261,7 @@ record StartOffsets(
 
     /** Records that seem older than the group may then be newer. */
     private boolean isUnsure(int partition, Past past) {
-        return past.since.isUnsureIn(feed.partitionsOf(partition, feed.layouts().get(0), caller.context.shardMap())
+        return past.since.isUnsureIn(feed.partitionsOf(partition, feed.layouts().get(0), caller.shardMap())
                 .keySet());
     }
 

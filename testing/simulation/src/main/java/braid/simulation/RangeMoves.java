@@ -109,9 +109,7 @@ final class RangeMoves {
             cluster.await("a leader", () -> cluster.leaderOf(range.shard()).isPresent(), cluster::toString);
             SimNode leader = cluster.leaderOf(range.shard()).orElseThrow();
             PartitionLogs logs = SimCluster.shardOn(leader, range.shard()).logs();
-            // This may be the first to meet some damage.
-            for (Position end : cluster.world.await(Futures.retrying(
-                    leader.host.loop(), 10_000_000, () -> logs.endsAfter(0, PartitionSet.ALL, Integer.MAX_VALUE)))) {
+for (Position end : logs.endsOf(PartitionSet.ALL)) {
                 Table table = catalog.table(PartitionIds.table(end.partition()));
                 check(end.stamp() <= range.until(), "A shard has a change after its end", range, end);
                 check(
@@ -124,7 +122,7 @@ final class RangeMoves {
     }
 
     private static CompletableFuture<RangeMove> plan(SimNode leader, List<Integer> ending, List<Successor> successors) {
-        return leader.node().control().editor().decide(draft -> leader.node().rangeMover().plan(draft, ending, successors, "a test"));
+        return leader.node().control().editor().decide(draft -> leader.node().control().mover().plan(draft, ending, successors, "a test"));
     }
 
     private List<Successor> successorsOf(List<Integer> ending, Catalog catalog) {

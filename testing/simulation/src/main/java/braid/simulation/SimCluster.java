@@ -195,7 +195,7 @@ final class SimCluster {
     }
 
     /** Returns the catalog's shard and all others that have replicas, by the newest copy of the catalog on a running node. */
-    IntStream shardIds() { if (!plan.hasMoves()) { return IntStream.range(Catalog.SHARD, plan.shards); }
+    IntStream shardIds() { if (!plan.hasMoves() && !history.hasMoves()) { return IntStream.range(Catalog.SHARD, plan.shards); }
 
         return IntStream.concat(
                         IntStream.range(Catalog.SHARD, plan.shards),

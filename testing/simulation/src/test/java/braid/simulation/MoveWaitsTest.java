@@ -16,23 +16,38 @@ class MoveWaitsTest extends Story {
     private Stopwatch stopwatch;
 
     @Test
-    void nobodyWaitsLongWhileShardsSplitMoveAndMerge() {
+    void nobodyWaitsLongWhileAClusterGrowsLosesItsFoundersAndShrinks() {
         start(new SimCluster.Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT.withMoves(Moves.ON)), 3000, 16);
         stopwatch = new Stopwatch(this, 4, 2);
         stopwatch.longestWaitIn(Duration.ofSeconds(3));
-        IntStream.range(3, 12).forEach(node -> cluster.addNode());
-        stopwatch.longestWaitIn(Duration.ofSeconds(12));
 
-        assertQuick(List.of(0), 4, List.of());
-        assertQuick(List.of(2), 1, List.of(9, 10, 11));
-        assertQuick(List.of(1, 5, 3, 4), 8, List.of());
-        assertQuick(IntStream.range(6, 14).boxed().toList(), 3, List.of());
+        IntStream.range(3, 12).forEach(node -> cluster.addNode());
+        assertQuicklyAt(4);
+
+        IntStream.range(12, 24).forEach(node -> cluster.addNode());
+        assertQuicklyAt(8);
+
+        drain(0, 3);
+        assertQuicklyAt(8);
+
+        drain(12, 24);
+        assertQuicklyAt(8);
+
+        var merge = cluster.operator.admin().moveShards(openShards(), 3, List.of());
+        assertQuicklyAt(3);
+        assertThat(merge).isCompleted();
     }
 
-    private void assertQuick(List<Integer> shards, int parts, List<Integer> nodes) {
-        var move = cluster.operator.admin().moveShards(shards, parts, nodes);
-        assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(3))).isLessThan(Duration.ofMillis(50));
-        assertThat(move).isCompleted();
-        assertThat(move.join().to()).hasSize(parts);
+    private void drain(int from, int to) {
+        IntStream.range(from, to).forEach(node -> world.await(cluster.operator.admin().drain(node)));
+    }
+
+    private void assertQuicklyAt(int shards) {
+        assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(12))).isLessThan(Duration.ofMillis(50));
+        assertThat(openShards()).hasSize(shards);
+    }
+
+    private List<Integer> openShards() {
+        return node(3).node().context().catalog().shardMap().now().shards();
     }
 }

@@ -28,11 +28,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shards end and pass their partitions to new ones. */
+/** Shards end and pass their partitions to new ones. The switch is off, so that the cluster makes no moves of its own. */
 class RangeMoveTest extends Story {
     @Test
     void readersAndWritersGoOnThroughASplitAndAMerge() {
-        start(withMoves(5, 2), 60, 3);
+        start(5, 2, 60, 3);
         SimReader team = team().open();
         startLoad(i -> "key" + i % 50);
         pass(1);
@@ -55,7 +55,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void noHistoryIsCopiedAndSequenceNumbersGoOn() {
-        start(withMoves(6, 1), 60, 1);
+        start(6, 1, 60, 1);
         save(500, i -> "key" + i % 5);
 
         move(List.of(0), 1);
@@ -68,7 +68,7 @@ class RangeMoveTest extends Story {
     @ParameterizedTest
     @ValueSource(strings = {"ReadBeginning", "EndShard", "BeginShard", "ReadBequest"})
     void aPowerCutAtAStepOnlyDelaysTheMove(String step) {
-        start(withMoves(7, 2), 60, 3);
+        start(7, 2, 60, 3);
         SimReader team = team().open();
         startLoad(i -> "key" + i % 50);
         boolean[] reached = dropAll(step);
@@ -88,7 +88,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void aMoveToNodesThatAreDownIsCalledOffAndHoldsUpNobody() {
-        start(withMoves(5, 1), 60, 1);
+        start(5, 1, 60, 1);
         node(3).host.kill();
         node(4).host.kill();
 
@@ -102,7 +102,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void aCatalogThatHasLostAMoveGetsItBackFromTheEndedShard() {
-        start(withMoves(6, 1), 60, 1);
+        start(6, 1, 60, 1);
         move(List.of(0), 1);
         List<SimNode> catalogNodes = cluster.votersOf(Catalog.SHARD);
         assertThat(catalogNodes).doesNotContainAnyElementsOf(cluster.votersOf(1));
@@ -128,7 +128,7 @@ class RangeMoveTest extends Story {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aShardThatARecoveryHasCostItsStepGetsItBackFromTheCatalog(int shard) {
-        start(withMoves(6, 1), 60, 1);
+        start(6, 1, 60, 1);
         move(List.of(0), 1);
         save("key");
         pass(1);
@@ -157,7 +157,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void anEndedShardGoesWithItsHistoryAndOnlyCursorsBeforeAChangeExpire() {
-        start(new Plan(5, 1, keeping(Duration.ofMinutes(1)), SMALL.withMoves(Moves.ON)), 60, 1);
+        start(new Plan(5, 1, keeping(Duration.ofMinutes(1)), SMALL), 60, 1);
         save("key");
         Cursor behind = readToEnd(reader()).lastCursor();
         move(List.of(0), 2);
@@ -184,7 +184,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void theReplicasOfARetiredShardDoNotRebuildEachOther() {
-        start(new Plan(6, 1, Policy.DEFAULT, SMALL.withMoves(new Moves(true, 20_000_000))), 60, 1);
+        start(new Plan(6, 1, Policy.DEFAULT, SMALL.withMoves(new Moves(false, 20_000_000))), 60, 1);
         move(List.of(0), 1);
         move(List.of(1), 1);
         keepCatalogFrom(List.of(node(3), node(4)));
@@ -200,7 +200,7 @@ class RangeMoveTest extends Story {
 
     @Test
     void readingAShardsRegistersSucceedsBesideWritesThatComeAfterItsEnd() {
-        start(withMoves(3, 1), 60, 1);
+        start(3, 1, 60, 1);
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(40)));
         startLoad(i -> "key" + i);
         plan(List.of(0), 1);
@@ -215,9 +215,7 @@ class RangeMoveTest extends Story {
         assertThat(reads).isNotEmpty().allSatisfy(read -> assertThat(read).isCompleted());
     }
 
-    static Plan withMoves(int nodes, int shards) { return new Plan(nodes, shards, Policy.DEFAULT, SMALL.withMoves(Moves.ON)); }
-
-private void move(List<Integer> ending, int successors) {
+    private void move(List<Integer> ending, int successors) {
         plan(ending, successors);
         awaitMoves();
     }

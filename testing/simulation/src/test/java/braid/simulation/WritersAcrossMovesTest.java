@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Moves;
 import braid.model.ErrorCode;
 import braid.testing.SimDisk;
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void aNumberedRequestIsAnsweredAlikeAfterAnyMoves() {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        start(3, 2, 60, 1);
         SimHttp http = new SimHttp(cluster, "writer");
         String path = "POST /v1/tables/orders/changes?writer="
                 + call(http, "POST /v1/tables/orders/writers", "")
@@ -53,7 +55,7 @@ class WritersAcrossMovesTest extends Story {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anIdempotentProducersBatchIsSavedOnceAndItsNextFollows(boolean pinned) {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        start(3, 2, 60, 1);
         Table table = pinned
                 ? cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 3)))
                         .tables()
@@ -81,7 +83,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void aShardEndsOnlyOnceItHasThePartsThatAnIntakeOwesIt() {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        start(3, 2, 60, 1);
         SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
         producer.write(orders, keyIn(1), "value");
         await(producer::isDone);
@@ -113,7 +115,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void anHttpWriterIsToldOfARollbackToBeforeItsShardBegan() {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        start(3, 2, 60, 1);
         SimHttp http = new SimHttp(cluster, "writer");
         String path = "POST /v1/tables/orders/changes?writer=%s&number=%d";
         String body = "{\"key\": \"a\", \"value\": \"v\"}";
@@ -133,7 +135,7 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void aPlainKafkaBatchFollowsAMoveThoughAnotherOfItsShardsAnswersLast() {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        start(3, 2, 60, 1);
         SimKafkaClient producer = new SimKafkaClient(cluster, cluster.newHost("producer"));
         List<String> keys = List.of(keyIn(0), keyIn(1));
         world.await(producer.producePlainly("orders", keys));
@@ -159,38 +161,35 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void shardsAreNotMergedBeyondTheRoomForTheirProducers() {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
-        Table pinned = cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 2)))
+        start(new SimCluster.Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1); Table pinned = cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 2)))
                 .tables()
                 .get(0);
         SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
         IntStream.range(0, 2).forEach(i -> producer.write(pinned, "key", "value"));
         await(producer::isDone);
-        var mover = leaderOf(Catalog.SHARD).node().rangeMover();
-        var merged = List.of(new RangeMove.Successor(0, SLOTS, List.of(0, 1, 2)));
-        assertThat(world.await(mover.fits(List.of(0, 1), merged))).isTrue();
-
         var large = new Registers.Put("pinned/next/many", Registers.Put.ANY, Bytes.of(new byte[5 << 19]));
         List.of(0, 1)
                 .forEach(shard ->
                         world.await(SimCluster.shardOn(leaderOf(shard), shard).update(List.of(large))));
-        assertThat(world.await(mover.fits(List.of(0, 1), merged))).isFalse();
+        var admin = cluster.operator.admin();
+    assertRefused(ErrorCode.TOO_LARGE, () -> world.await(admin.moveShards(List.of(0, 1), 1, List.of())));
+    assertThat(world.await(admin.moveShards(List.of(0), 1, List.of())).to()).hasSize(1);
     }
 
     @Test
     void askingWhatIsTrimmedReadsNoLog() {
-        start(RangeMoveTest.withMoves(3, 2), 60, 1);
+        start(3, 2, 60, 1);
         save(100, i -> "key" + i);
         recut(3);
         save(1000, i -> "key" + i);
         pass(5);
-        long reads = sum(node -> node.node().context().counters().get("partition_reads_total"));
+        long reads = sum(node -> node.counter("partition_reads_total"));
 
         assertThat(world.await(cluster.operator.call(
                                 new KafkaProtocol.FindOffset(changes.id(), 0, KafkaProtocol.Goal.TRIMMED, 0)))
                         .changes())
                 .isZero();
-        assertThat(sum(node -> node.node().context().counters().get("partition_reads_total")))
+        assertThat(sum(node -> node.counter("partition_reads_total")))
                 .isEqualTo(reads);
     }
 
