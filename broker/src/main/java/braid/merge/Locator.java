@@ -1,5 +1,7 @@
 package braid.merge;
 
+import braid.catalog.Emptied;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -178,7 +180,8 @@ public final class Locator {
     private CompletableFuture<Located> earliest(Feed feed, ShardMap map, List<View> views, BitSet shards) {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
         PartitionSet tables = feed.allPartitions();
-        return highest(shards, shard -> new FixStart(shard, tables)).thenCompose(stamp -> {
+        long emptiedAt = shards.stream().mapToLong(shard -> Emptied.of(context.catalog(), shard)).reduce(Stamps.NONE, Math::max);
+        return highest(shards, shard -> new FixStart(shard, tables)).thenApply(fixed -> Math.max(fixed, emptiedAt)).thenCompose(stamp -> {
             CompletableFuture<Long> trimmed = stamp == Stamps.NONE
                     ? completedFuture(Stamps.NONE)
                     : closePast(stamp, feed, map, views, shards)

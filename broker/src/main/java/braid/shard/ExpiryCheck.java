@@ -18,7 +18,7 @@ public final class ExpiryCheck {
     /** Fails with {@code CURSOR_EXPIRED} exactly if a {@link MergerSubscription} from this position would. */
     public static CompletableFuture<?> requireKept(
             Shard shard, PartitionSet partitions, Position position, long earliestAt, Stretch stretch, int recoveries) {
-        TableStamps starts = shard.marks().startsAt(earliestAt, partitions);
+        TableStamps starts = shard.startsAt(earliestAt, partitions);
         Position start = atLeast(position, starts.lowestIn(partitions));
         Position after = atLeast(start, TrimNote.nothingThrough(shard, stretch, recoveries, start));
         long nextStamp = Math.min(after.completeStamp() + 1, Math.min(stretch.end(), shard.closedStamp()));

@@ -44,7 +44,7 @@ final class MergerSubscription extends OutgoingSubscription {
     private @Nullable Registration registration;
     private Position position;
 
-    /** The partitions to read, or null until the shard's successors, if any, have said which to leave out. */
+    /** The partitions to read, or null until {@link SuccessorStarts} has said. */
     private @Nullable PartitionSet toRead;
 
     private long fence = Fences.NO_LIMIT;
@@ -138,16 +138,15 @@ final class MergerSubscription extends OutgoingSubscription {
 
     private void read(long limit) {
         reading = true;
-        if (request.earliestAt() <= shard.span().end()) {
-            read(request.partitions(), limit);
-        } else if (toRead != null) {
+        if (toRead == null && !SuccessorStarts.bearOn(shard, request)) {
+            toRead = request.partitions();
+        }
+        if (toRead != null) {
             read(toRead, limit);
         } else {
             Futures.whenDone(
                     loop,
-                    shard.watches().passedOverLater(request.partitions(), request.earliestAt()),
-                    passed -> {
-                        toRead = request.partitions().without(passed);
+                    shard.watches().partitionsToRead(request), partitions -> { toRead = partitions;
                         goOnLater();
                     },
                     this::end);
@@ -158,7 +157,7 @@ final class MergerSubscription extends OutgoingSubscription {
         ready = limit < shard.closedStamp();
         mostCredit = Math.max(mostCredit, credit());
         int maxBytes = (int) Math.max(Math.min(MIN_READ_BYTES, mostCredit), Math.min(MAX_READ_BYTES, credit()));
-        TableStamps starts = shard.marks().startsAt(request.earliestAt(), partitions);
+        TableStamps starts = shard.startsAt(request.earliestAt(), partitions);
         long start = Math.max(nothingThrough, starts.lowestIn(partitions));
         Position after = position.completeStamp() < start ? Position.endOf(start) : position;
         CompletableFuture<Slice> result = shard.logs().readFrom(starts, partitions, after, limit, maxBytes);

@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.shard.ShardProtocol.OpenWatch;
+
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -41,8 +43,8 @@ final class MergerSubscriptions {
     }
 
     /** See {@link SuccessorStarts}. */
-    CompletableFuture<PartitionSet> passedOverLater(PartitionSet partitions, long earliestAt) {
-        return new SuccessorStarts(context.catalog(), context.leaders()).passedOverAfter(shard, partitions, earliestAt);
+    CompletableFuture<PartitionSet> partitionsToRead(OpenWatch watch) {
+        return new SuccessorStarts(context.catalog(), context.leaders()).partitionsToRead(shard, watch);
     }
 
     int size() {

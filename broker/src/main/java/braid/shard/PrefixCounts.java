@@ -52,7 +52,7 @@ public final class PrefixCounts {
 
     private CompletableFuture<Counted> count(Shard shard, CountMatching request) {
         int recoveries = context.catalog().recoveries().size();
-        TableStamps starts = shard.marks().startsAt(request.earliestAt(), request.partitions());
+        TableStamps starts = shard.startsAt(request.earliestAt(), request.partitions());
         long start = Math.max(
                 starts.lowestIn(request.partitions()),
                 TrimNote.nothingThrough(shard, request.stretch(), recoveries, request.after()));

@@ -1,5 +1,8 @@
 package braid.shard;
 
+import braid.model.TableStamps;
+import braid.model.PartitionSet;
+
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -134,6 +137,12 @@ public final class Shard implements StateMachine {
 
     public LogMarks marks() {
         return marks;
+    }
+
+    /** Returns for some partitions' tables up to which stamp a reader leaves changes out that began at the earliest. */
+    public TableStamps startsAt(long earliestAt, PartitionSet partitions) {
+        TableStamps own = marks.startsAt(earliestAt, partitions);
+        return span.hasPassedPredecessors(earliestAt) ? own.atLeast(span.since()) : own;
     }
 
     /** Returns the stamp of the last applied entry: nothing more can appear at or below it. */

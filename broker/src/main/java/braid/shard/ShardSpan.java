@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.catalog.Emptied;
+
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
@@ -75,6 +77,18 @@ public final class ShardSpan {
     public long unlessInherited(long trimmed) {
         ShardRange mapped = range();
         return mapped != null && trimmed <= mapped.since() && !map.before(shard).isEmpty() ? Stamps.NONE : trimmed;
+    }
+
+    /** Returns the last stamp of the shard's predecessors, or {@link Stamps#NONE}. */
+    long since() {
+        ShardRange mapped = range();
+        return mapped == null ? Stamps.NONE : mapped.since();
+    }
+
+    /** Returns whether a reader from the earliest change is known to have passed over all that the predecessors had. */
+    boolean hasPassedPredecessors(long earliestAt) {
+        Emptied emptied = earliestAt <= Stamps.NONE || since() == Stamps.NONE ? null : catalog.get(Emptied.KIND, shard);
+        return emptied != null && earliestAt >= emptied.at();
     }
 
     /** Returns whether the shard has ended for a move that this node's catalog does not have as decided, and may have lost. */

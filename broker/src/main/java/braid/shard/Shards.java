@@ -336,8 +336,7 @@ public final class Shards {
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {
         shard.span().requireReaching(Math.max(1, count.stamp()));
-        TableStamps stamps = shard.marks()
-                .startsAt(count.earliestAt(), count.partitions())
+        TableStamps stamps = shard.startsAt(count.earliestAt(), count.partitions())
                 .atLeast(count.stamp())
                 .atMost(shard.closedStamp());
         long stamp = stamps.all();

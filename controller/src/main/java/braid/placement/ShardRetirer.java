@@ -1,5 +1,10 @@
 package braid.placement;
 
+import braid.catalog.Emptied;
+import braid.model.PartitionSet;
+import braid.shard.ShardProtocol.FixStart;
+import java.util.Collections;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -49,7 +54,10 @@ public final class ShardRetirer {
     /** By move, since when this node has known it to be done. */
     private final Map<Integer, Long> doneSince = new HashMap<>();
 
-    private boolean deleting;
+    /** By move, what {@link #fixStarts} gave in the last round. */
+private final Map<Integer, Long> emptied = new HashMap<>();
+
+private boolean deleting;
 
     public ShardRetirer(
             Loop loop, Leaders leaders, CatalogCopy catalog, Editor editor, Replicas replicas, long stayMicros) {
@@ -78,7 +86,8 @@ public final class ShardRetirer {
     private CompletableFuture<?> round() {
         List<RangeMove> done = catalog.all(RangeMove.DONE, "");
         doneSince.keySet().retainAll(done.stream().map(RangeMove::id).collect(Collectors.toSet()));
-        done.forEach(move -> doneSince.putIfAbsent(move.id(), loop.nowMicros()));
+        emptied.keySet().retainAll(doneSince.keySet());
+done.forEach(move -> doneSince.putIfAbsent(move.id(), loop.nowMicros()));
         return Futures.all(
                 done.stream().filter(this::isDue).map(this::retireIfEmpty).toList());
     }
@@ -94,17 +103,33 @@ public final class ShardRetirer {
                         .map(shard -> leaders.call(new ReadRemains(shard)))
                         .toList())
                 .thenCompose(remains -> remains.stream().anyMatch(MoveProtocol.Remains::any)
-                        ? completedFuture(null)
-                        : editor.edit(draft -> retire(draft, move)).thenRun(() -> {}));
+                        ? completedFuture(null) : fixStarts(move).thenCompose(emptiedAt -> {
+                            // A round later, those who began just before this have passed the shards.
+                            boolean isSettled = emptiedAt.equals(emptied.put(move.id(), emptiedAt));
+                            return isSettled ? editor.edit(draft -> retire(draft, move, emptiedAt)).thenRun(() -> {}) : completedFuture(null);
+                        }));
     }
 
-    private void retire(Draft draft, RangeMove move) {
+    /** Returns the stamp from which a reader that begins at the earliest passes over all that the ended shards have had. */
+    private CompletableFuture<Long> fixStarts(RangeMove move) {
+        return Futures.all(move.ending().stream()
+                        .map(shard -> leaders.call(new FixStart(shard, PartitionSet.ALL))
+                                .thenApply(fixed -> Math.max(fixed.stamp(), Emptied.of(catalog, shard))))
+                        .toList())
+                .thenApply(Collections::max);
+    }
+
+    private void retire(Draft draft, RangeMove move, long emptiedAt) {
         if (!move.equals(catalog.get(RangeMove.DONE, move.id())) || !isDue(move)) {
             return;
         }
         LOG.info("Retiring {}, of which retention has left nothing", Words.shards(move.ending()));
         List<Integer> deleted = new ArrayList<>();
+        move.successors().forEach(next -> draft.put(Emptied.KIND, next.shard(), new Emptied(emptiedAt)));
         for (int shard : move.ending()) {
+            if (catalog.get(Emptied.KIND, shard) != null) {
+                draft.remove(Emptied.KIND, shard);
+            }
             if (catalog.wasRecoveredSince(0, shard)) {
                 draft.put(
                         RecoveredRanges.KIND,

@@ -73,7 +73,8 @@ final class RangeMoves {
 
     /** Returns once the move is on record. */
     static RangeMove start(SimCluster cluster, List<Integer> ending, List<Successor> successors) {
-        return cluster.world.await(plan(cluster.leaderOf(Catalog.SHARD).orElseThrow(), ending, successors));
+        SimNode leader = cluster.leaderOf(Catalog.SHARD).orElseThrow();
+        return cluster.world.await(Futures.retrying(leader.host.loop(), 5_000_000, () -> plan(leader, ending, successors)));
     }
 
     /** Returns whether no move is under way, and every shard ends where the catalog says. */
