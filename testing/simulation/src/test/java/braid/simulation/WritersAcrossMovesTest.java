@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.shard.Shard;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Moves;
 import braid.model.ErrorCode;
@@ -165,12 +166,13 @@ class WritersAcrossMovesTest extends Story {
                 .tables()
                 .get(0);
         SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
-        IntStream.range(0, 2).forEach(i -> producer.write(pinned, "key", "value"));
+        IntStream.range(0, 20).forEach(i -> producer.write(pinned, "key" + i, "value"));
         await(producer::isDone);
-        var large = new Registers.Put("pinned/next/many", Registers.Put.ANY, Bytes.of(new byte[5 << 19]));
-        List.of(0, 1)
-                .forEach(shard ->
-                        world.await(SimCluster.shardOn(leaderOf(shard), shard).update(List.of(large))));
+for (int id : List.of(0, 1)) {
+    Shard shard = SimCluster.shardOn(leaderOf(id), id);
+    String offsets = "offsets/" + shard.registers().under("pinned/mark/").get(0).key();
+    world.await(shard.update(List.of(new Registers.Put(offsets, Registers.Put.ANY, Bytes.of(new byte[5 << 19])))));
+}
         var admin = cluster.operator.admin();
     assertRefused(ErrorCode.TOO_LARGE, () -> world.await(admin.moveShards(List.of(0, 1), 1, List.of())));
     assertThat(world.await(admin.moveShards(List.of(0), 1, List.of())).to()).hasSize(1);
