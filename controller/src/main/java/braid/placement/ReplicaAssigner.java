@@ -118,7 +118,7 @@ public final class ReplicaAssigner {
     }
 
     private CompletableFuture<Boolean> isQuiet() {
-        return !stalls.shunned().isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
+        return !stalls.shunned().isEmpty() || mover.hasFailedLately() || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
                 : plan(node -> true, shard -> true, Set.of())
                         .thenApply(plan -> plan.changes.isEmpty() && plan.moves.isEmpty());
@@ -137,30 +137,27 @@ public final class ReplicaAssigner {
                     () -> new Plan(members, holdings, planner.apply(holdings).plan(), List.of()));
         }
         ShardSpread spread = ShardSpread.of(catalog, isFit);
-        boolean isStill = !mover.isMoving() && holdings.stream().noneMatch(Holding::isMoving);
+        boolean mayMove = !mover.isMoving() && !mover.hasFailedLately();
+        boolean isStill = holdings.stream().noneMatch(Holding::isMoving);
+        Set<Integer> leaving = mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
         // These have no history left, but still keep groups and intakes.
         List<Holding> retired = holdings.stream()
                 .filter(holding ->
                         holding.shard() != Catalog.SHARD && catalog.shardMap().range(holding.shard()) == null)
                 .toList();
         return worker.submit(() -> {
-            List<Holding> repairs = planner.apply(holdings).repairs();
-            return isStill && repairs.isEmpty()
-                    ? new Plan(
-                            members,
-                            holdings,
-                            planner.apply(retired).plan(),
-                            spread.plan().stream()
-                                    .filter(wanted ->
-                                            isLed.test(wanted.shard().range().shard()))
-                                    .toList())
-                    : new Plan(members, holdings, repairs, List.of());
+            List<Holding> repairs = new PlacementPlanner(members, holdings, isFit, isLed.and(shard -> !leaving.contains(shard)), shunned::contains, stalled).repairs();
+            boolean mayEvenOut = isStill && repairs.isEmpty() && leaving.isEmpty();
+            List<Wanted> moves = !mayMove ? List.of() : spread.plan().stream()
+                    .filter(wanted -> isLed.test(wanted.id()) && (mayEvenOut || leaving.contains(wanted.id())))
+                    .toList();
+            return new Plan(members, holdings, mayEvenOut ? planner.apply(retired).plan() : repairs, moves);
         });
     }
 
     private CompletableFuture<Done> startMoves(Plan plan) {
         CompletableFuture<Done> all = completedFuture(new Done());
-        for (Wanted wanted : mover.hasFailedLately() ? List.<Wanted>of() : plan.moves) {
+        for (Wanted wanted : plan.moves) {
             all = all.thenCompose(earlier -> startMove(wanted, plan));
         }
         return all;
@@ -169,7 +166,7 @@ public final class ReplicaAssigner {
     /** A shard that can never pass its partitions on is copied instead. */
     private CompletableFuture<Done> startMove(Wanted wanted, Plan plan) {
         Holding basis =
-                Holding.at(wanted.shard().range().shard(), wanted.shard().nodes());
+                Holding.at(wanted.id(), wanted.shard().nodes());
         List<Integer> target = wanted.successors().get(0).nodes();
         CompletableFuture<Boolean> canMove = !wanted.needsMove()
                 ? completedFuture(false)
@@ -184,7 +181,7 @@ public final class ReplicaAssigner {
                 return;
             }
             if (byMove) {
-                mover.plan(draft, List.of(basis.shard()), wanted.successors(), wanted.reason());
+                mover.plan(draft, List.of(basis.shard()), wanted.successors(), wanted.reason(plan.members));
             } else if (!basis.replicas().containsAll(target)) {
                 draft.put(new Holding(basis.shard(), basis.replicas(), target));
             } else if (!basis.replicas().equals(target)) {

@@ -1,5 +1,9 @@
 package braid.placement;
 
+import braid.catalog.Schema;
+import braid.model.Words;
+import java.util.stream.Collectors;
+
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.CatalogCopy;
@@ -31,12 +35,20 @@ record ShardSpread(List<Member> members, List<Open> shards, IntPredicate isFit) 
 
     /** What is to become of one shard. */
     record Wanted(Open shard, List<Successor> successors) {
-        boolean needsMove() {
+        int id() {
+return shard.range.shard();
+}
+
+boolean needsMove() {
             return successors.size() > 1
                     || !Set.copyOf(successors.get(0).nodes()).equals(Set.copyOf(shard.nodes));
         }
 
-        String reason() {
+        String reason(List<Member> members) {
+            List<Integer> draining = drainingAmong(shard.nodes, members);
+            if (!draining.isEmpty()) {
+                return "to drain " + Words.nodes(draining);
+            }
             return successors.size() > 1 ? "too few shards for the nodes" : "to even out the nodes";
         }
     }
@@ -58,6 +70,21 @@ record ShardSpread(List<Member> members, List<Open> shards, IntPredicate isFit) 
         return IntStream.range(0, parts)
                 .mapToObj(part -> new Successor(
                         from + (to - from) * part / parts, from + (to - from) * (part + 1) / parts, nodes))
+                .toList();
+    }
+
+    /** Returns the shards that a move can take off a draining node. One with a node that is down is better repaired by a copy. */
+    Set<Integer> onDrainingNodes() {
+        return shards.stream()
+                .filter(shard -> !drainingAmong(shard.nodes, members).isEmpty() && shard.nodes.stream().allMatch(isFit::test))
+                .map(shard -> shard.range.shard())
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Integer> drainingAmong(List<Integer> nodes, List<Member> members) {
+        return members.stream()
+                .filter(member -> member.duty() == Schema.Duty.DRAINING && nodes.contains(member.node()))
+                .map(Member::node)
                 .toList();
     }
 

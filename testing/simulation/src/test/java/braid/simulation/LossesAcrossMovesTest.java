@@ -79,7 +79,8 @@ class LossesAcrossMovesTest extends Story {
         List<Write> resumed = new ArrayList<>();
         new SimKafkaConsumer(cluster, cluster.newHost("consumer"), changes, 0, 3, resumed::add);
         pass(10);
-        assertThat(got).isEqualTo(kept);
+        System.out.println("XX " + consumer + consumer.offset());
+assertThat(got).isEqualTo(kept);
         assertThat(resumed).isEqualTo(kept.subList(3, 5));
         assertThat(consumer.offset() % KafkaProtocol.SHIFT_STEP).isEqualTo(10);
     }
@@ -90,11 +91,17 @@ class LossesAcrossMovesTest extends Story {
         Write first = save("key");
         pass(1);
         survivor = leaderOf(1);
-        cutFromPeers(survivor);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(from.equals(survivor.name()) && envelope.message().getClass().getSimpleName().equals("PeerMessage"))) {
+                wire.accept(envelope, 0);
+            }
+        });
         Write retried = writer.write(orders, "key", "value");
         world.runUntil(() -> SimCluster.shardOn(survivor, 1).lastLoggedChange()
                 > first.position().stamp());
-        writer.host.pause();
+        cutFromPeers(survivor);
+network.intercept(null);
+writer.host.pause();
         pass(3);
         moveTo(SAFE);
         writer.host.resume();
@@ -122,7 +129,8 @@ class LossesAcrossMovesTest extends Story {
                 cluster, List.of(1), List.of(new Successor(0, 9, SAFE), new Successor(9, Table.SLOTS_PER_SHARD, SAFE)));
         world.runUntil(() -> cluster.replicasOf(2).stream()
                 .anyMatch(node -> SimCluster.shardOn(node, 2).span().hasBegunInLog()));
-        DOOMED.forEach(id -> node(id).host.crash());
+        System.out.println("XX " + cluster.votersOf(0).stream().map(SimNode::id).toList());
+DOOMED.forEach(id -> node(id).host.crash());
         network.intercept(null);
         pass(5);
         world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
@@ -308,6 +316,9 @@ others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
         }
 
         assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(loser, "refused"));
+        if (steps.contains("bwmw")) { // It has lost writes in two shards, and hears of each.
+            assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(loser, "refused"));
+        }
         put(loser, "key");
         long kept = steps.substring(0, steps.indexOf('b')).chars().filter(step -> step == 'w').count();
         assertThat(read(ReadOptions.feed("orders").untilNow())).extracting(Change::sequence)
