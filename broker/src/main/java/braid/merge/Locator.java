@@ -46,7 +46,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the stamps that "earliest", "latest" and times stand for. */
+/** Finds the stamps that "earliest", "latest", "snapshot" and times stand for. */
 public final class Locator {
     private final NodeContext context;
 
@@ -105,6 +105,7 @@ public final class Locator {
         return switch (request.edge()) {
             case EARLIEST -> earliest(feed, map, views, shards);
             case LATEST -> latest(feed, map, views, shards, request);
+case SNAPSHOT -> snapshot(feed, map, views, shards);
             case TIME, AGE ->
                 context.clock()
                         .compare()
@@ -250,6 +251,13 @@ public final class Locator {
                     }
                     return new Located(stamp, 0, Stamps.NONE, sums);
                 }));
+    }
+
+    /** The reader starts just below the snapshot's stamp, since the rows have that stamp. */
+    private CompletableFuture<Located> snapshot(Feed feed, ShardMap map, List<View> views, BitSet shards) {
+        return SnapshotStamps.reserve(context.leaders(), feed, shards)
+                .thenCompose(stamp -> closePast(stamp, feed, map, views, shards)
+                        .thenApply(epochs -> new Located(stamp - 1, 0, -stamp, List.of())));
     }
 
     /** Closes every shard that the views can have up to a stamp, and returns their epochs there. */

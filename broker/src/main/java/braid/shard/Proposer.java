@@ -15,6 +15,7 @@ import braid.model.Stamps;
 import braid.model.TraceMark.Point;
 import braid.peer.Tracer;
 import braid.protocol.LeaderTime;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
@@ -51,6 +52,7 @@ final class Proposer {
     private final Shard shard;
     private final Replica replica;
     private final LeaderRounds leading;
+    private final NamedBatches named;
     private final Tracer tracer;
     private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
@@ -106,6 +108,7 @@ final class Proposer {
         this.shard = shard;
         this.replica = shard.replica();
         this.leading = leading;
+        this.named = new NamedBatches(shard, leading.context.catalog());
         this.tracer = leading.context.counters().tracer();
     }
 
@@ -169,6 +172,10 @@ final class Proposer {
                 write.refusal = shard.writerRoom().refusalOf(shard, write.batch);
             }
             write.fresh = write.refusal == null && takesChanges && isNext(write.batch);
+            Span span = write.batch.span();
+            if (write.fresh && span != null) {
+                named.draft(write, span);
+            }
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
             }
@@ -197,6 +204,10 @@ final class Proposer {
         if (!draft.equals(drafts.peek())) {
             return; // Its batches were gathered again.
         }
+        if (named.areOutdated(draft.writes)) {
+            gatherDraftsAgain();
+            return;
+        }
         drafts.remove();
         if (!replica.isLeader() || replica.term() != draft.term) {
             gatherDraftsAgain();
@@ -223,6 +234,10 @@ final class Proposer {
                 if (drafted.get(write.batch.session()) == write.batch.number()) {
                     drafted.remove(write.batch.session());
                 }
+                Span span = write.batch.span();
+                if (span != null) {
+                    named.onProposed(span, stamp);
+                }
             }
         }
         trace(draft, stamp);
@@ -234,6 +249,7 @@ final class Proposer {
     /** Gives up the drafts that counted on one which is not proposed whole. */
     private void gatherDraftsAgain() {
         drafted.clear();
+        named.forgetDrafts();
         while (!drafts.isEmpty()) {
             PendingEntry last = drafts.removeLast();
             for (int i = last.writes.size() - 1; i >= 0; i--) {

@@ -3,6 +3,7 @@ package braid.client;
 import braid.model.ChangeFormat;
 import braid.model.Header;
 import braid.model.PartitionIds;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -50,6 +51,13 @@ final class PendingWrites {
     /** The shard whose share of the buffer these writes were counted against. */
     int account;
 
+    /** A named writer's change has these, and joins no other. */
+    @Nullable
+    Bytes position;
+
+    @Nullable
+    Span span;
+
     private @Nullable FlushInterval generation;
 
     /** For each write: its partition's id, then the change. */
@@ -70,6 +78,8 @@ final class PendingWrites {
         this.table = whole.table;
         this.account = whole.account;
         this.generation = whole.generation;
+this.position = whole.position;
+this.span = whole.span;
         this.among = shards;
         this.place = place;
         bytes = new ByteWriter();
@@ -113,7 +123,7 @@ final class PendingWrites {
 
     /** Takes over a later call's write to the same shard, unless all together would not fit the smallest batch. */
     boolean tryJoin(PendingWrites later) {
-        if (batchBytes() + later.batchBytes() > SendWindow.MIN_BATCH_BYTES) {
+        if (position != null || batchBytes() + later.batchBytes() > SendWindow.MIN_BATCH_BYTES) {
             return false;
         }
         bytes.writeRaw(later.bytes.view());
@@ -144,6 +154,11 @@ final class PendingWrites {
         parts.get(0).weight += weight % results.size();
         generation().unsettled += parts.size() - 1;
         return parts;
+    }
+
+    /** Returns the shard in which the writes have been placed. */
+    int shard() {
+        return Objects.requireNonNull(among).ranges.get(place).shard();
     }
 
     void enter(FlushInterval present) {

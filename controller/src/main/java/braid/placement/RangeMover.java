@@ -1,5 +1,7 @@
 package braid.placement;
 
+import braid.catalog.Keeping;
+
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -105,6 +107,11 @@ public final class RangeMover {
         editor.whileLeading(SWEEP_MICROS, this::findUnusedNumbers);
     }
 
+    /** A successor does not take up the latest values of tables. */
+    static boolean isPossible(Catalog catalog) {
+        return Keeping.tablesIn(catalog).isEmpty();
+    }
+
     boolean isMoving() {
         return !catalog.all(RangeMove.UNDER_WAY, "").isEmpty();
     }
@@ -166,6 +173,9 @@ public final class RangeMover {
     }
 
     RangeMove plan(Draft draft, List<Integer> ending, List<Successor> wanted, String reason, long ticket) {
+        if (!isPossible(catalog)) {
+            throw new BraidException(ErrorCode.CONFLICT, "No shard can move while a table keeps its latest values.");
+        }
         ShardNumbers numbers = ShardNumbers.of(catalog);
         needsNumbers = numbers.history() != catalog.history();
         if (needsNumbers) {

@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.Stamps;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -130,6 +131,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
      * @param follows a point that the shard's log must have. A count of batches would not do, since a recovery can keep
      *     another copy of a batch than the one that was acknowledged.
+     * @param span only for a named writer
      * @param ancestry the {@link #ancestryOf} under which the writer has made sure of its writes in the shards before this one, or
      *     {@link #ANY_ANCESTRY}. {@code FENCED} if the leader knows another.
      */
@@ -145,7 +147,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             String token,
             @Nullable LeaderTime deadline,
             long tableSum,
-            @Nullable LogPoint follows, int ancestry) {
+            @Nullable LogPoint follows, @Nullable Span span, int ancestry) {
         /** That of a sender without writes in earlier shards, or that learns of losses by other means. */
         public static final int ANY_ANCESTRY = 0;
 
@@ -175,7 +177,9 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSized(Bytes.utf8(batch.token));
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
-                Records.writeNullable(out, LogPoint.class, batch.follows); out.writeSigned(batch.ancestry);
+                Records.writeNullable(out, LogPoint.class, batch.follows);
+                Records.writeNullable(out, Span.class, batch.span);
+out.writeSigned(batch.ancestry);
             }
 
             @Override
@@ -192,7 +196,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
-                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null, in.hasRemaining() ? in.readInt() : ANY_ANCESTRY);
+                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
+                        in.hasRemaining() ? Records.readNullable(in, Span.class) : null, in.hasRemaining() ? in.readInt() : ANY_ANCESTRY);
             }
         };
 
@@ -211,7 +216,36 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Bytes changes,
                 boolean sparse,
                 int recoveries) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null, ANY_ANCESTRY);
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null);
+        }
+
+        /** Makes a batch of a writer without a name. */
+        public Batch(
+                int shard,
+                long session,
+                long since,
+                long number,
+                long acknowledged,
+                Bytes changes,
+                boolean sparse,
+                int recoveries,
+                String token,
+                @Nullable LeaderTime deadline,
+                long tableSum,
+                @Nullable LogPoint follows) {
+            this(
+                    shard,
+                    session,
+                    since,
+                    number,
+                    acknowledged,
+                    changes,
+                    sparse,
+                    recoveries,
+                    token,
+                    deadline,
+                    tableSum,
+                    follows, null, ANY_ANCESTRY);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
@@ -225,7 +259,27 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             return 2 * (Long.hashCode(began) + lastRecovery) + 1;
         }
 
-public Batch ofToken(String name) {
+
+        public Batch spanning(@Nullable Span named) {
+            return named == null
+                    ? this
+                    : new Batch(
+                            shard,
+                            session,
+                            since,
+                            number,
+                            acknowledged,
+                            changes,
+                            sparse,
+                            recoveries,
+                            token,
+                            deadline,
+                            tableSum,
+                            follows,
+                            named, ancestry);
+        }
+
+        public Batch ofToken(String name) {
             return new Batch(
                     shard,
                     session,
@@ -237,7 +291,9 @@ public Batch ofToken(String name) {
                     recoveries,
                     name,
                     deadline,
-                    tableSum, follows, ancestry);
+                    tableSum,
+                    follows,
+                    span, ancestry);
         }
 
         public Batch until(LeaderTime last) {
@@ -252,7 +308,9 @@ public Batch ofToken(String name) {
                     recoveries,
                     token,
                     last,
-                    tableSum, follows, ancestry);
+                    tableSum,
+                    follows,
+                    span, ancestry);
         }
 
         public Batch forTables(long sum) {
@@ -267,7 +325,9 @@ public Batch ofToken(String name) {
                     recoveries,
                     token,
                     deadline,
-                    sum, follows, ancestry);
+                    sum,
+                    follows,
+                    span, ancestry);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */

@@ -79,7 +79,7 @@ class LossesAcrossMovesTest extends Story {
         List<Write> resumed = new ArrayList<>();
         new SimKafkaConsumer(cluster, cluster.newHost("consumer"), changes, 0, 3, resumed::add);
         pass(10);
-        System.out.println("XX " + consumer + consumer.offset());
+        
 assertThat(got).isEqualTo(kept);
         assertThat(resumed).isEqualTo(kept.subList(3, 5));
         assertThat(consumer.offset() % KafkaProtocol.SHIFT_STEP).isEqualTo(10);
@@ -129,7 +129,7 @@ writer.host.pause();
                 cluster, List.of(1), List.of(new Successor(0, 9, SAFE), new Successor(9, Table.SLOTS_PER_SHARD, SAFE)));
         world.runUntil(() -> cluster.replicasOf(2).stream()
                 .anyMatch(node -> SimCluster.shardOn(node, 2).span().hasBegunInLog()));
-        System.out.println("XX " + cluster.votersOf(0).stream().map(SimNode::id).toList());
+        
 DOOMED.forEach(id -> node(id).host.crash());
         network.intercept(null);
         pass(5);
