@@ -81,7 +81,7 @@ public final class Parts {
                     "",
                     null,
                     count * table.identity(),
-                    numbers.follows, Batch.ANY_ANCESTRY);
+                    numbers.follows, null, Batch.ANY_ANCESTRY);
         }
     }
 

@@ -116,8 +116,7 @@ writer.host.pause();
     }
 
     @Test
-    void aShardThatLosesItsWholeLogInItsMoveBeginsAndEndsAgain() {
-        start(6, 1, 20, 1);
+    void aShardThatLosesItsWholeLogInItsMoveBeginsAndEndsAgain() { startOnSafeNodes();
         put(cluster.operator, "key");
         moveTo(DOOMED);
         network.intercept((from, to, envelope, wire) -> {
@@ -175,6 +174,7 @@ others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
                 .get(0);
         survivor = followerOf(1);
         recover();
+world.await(cluster.operator.admin().acceptNewGroups());
         RangeMoves.start(cluster, List.of(0, 1), List.of(new Successor(0, 2 * Table.SLOTS_PER_SHARD, SAFE)));
         await(() -> map().isOpen(2));
 
@@ -185,7 +185,8 @@ others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
         PinnedReaders readers = new PinnedReaders(cluster, pinned);
         readers.settle();
         pass(30);
-        assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
+        
+assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
         readers.verify();
     }
 
@@ -274,8 +275,7 @@ others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
     }
 
     @Test
-    void theChangesThatAnEndedShardHasLostCanBeSalvagedWithTheirNumbers() {
-        start(6, 1, 20, 1);
+    void theChangesThatAnEndedShardHasLostCanBeSalvagedWithTheirNumbers() { startOnSafeNodes();
         put(cluster.operator, "key");
         moveTo(DOOMED);
         awaitHealth();
@@ -347,8 +347,13 @@ others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
         return read(ReadOptions.feed("orders").from(Start.after(cursor)).untilNow()).stream().map(Change::keyText).toList();
     }
 
-    private void startOnDoomedNodes() {
-        start(6, 1, 20, 1);
+    private void startOnSafeNodes() {
+        start(3, 1, 20, 1);
+        DOOMED.forEach(id -> cluster.addNode());
+        awaitHealth();
+    }
+
+    private void startOnDoomedNodes() { startOnSafeNodes();
         moveTo(DOOMED);
         awaitHealth();
     }
