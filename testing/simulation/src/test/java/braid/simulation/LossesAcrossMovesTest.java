@@ -350,6 +350,7 @@ assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
     private void startOnSafeNodes() {
         start(3, 1, 20, 1);
         DOOMED.forEach(id -> cluster.addNode());
+await(() -> leaderOf(Catalog.SHARD).node().context().catalog().nodes() == 6);
         awaitHealth();
     }
 
