@@ -48,7 +48,7 @@ final class LostRecoveries {
 
     private void look() {
         for (Shard shard : shards.all()) {
-            if (shard.id() != Catalog.SHARD && shard.replica().isLeader() && busy.add(shard.id())) {
+            if (shard.id() != Catalog.SHARD && shard.replica().isLeader() && !isStray(shard) && busy.add(shard.id())) {
                 Futures.whenDone(
                         context.loop(),
                         compare(shard),
@@ -56,6 +56,11 @@ final class LostRecoveries {
                         refusal -> busy.remove(shard.id()));
             }
         }
+    }
+
+    /** A successor that the catalog lacks may be of a history that was given up, whose recoveries concern nobody. */
+    private boolean isStray(Shard shard) {
+        return shard.span().hasBegunInLog() && catalog.holding(shard.id()) == null;
     }
 
     private CompletableFuture<?> compare(Shard shard) {

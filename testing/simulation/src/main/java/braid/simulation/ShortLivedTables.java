@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Feed;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -55,7 +56,7 @@ final class ShortLivedTables implements Readers {
     private final SimHost host;
     private final BraidClient client;
     private final TableRetention retention;
-    private final ReusedTable drafts;
+    private final Feed mixed; private final ReusedTable drafts;
     private final MarkedValues passing;
     private final MarkedValues lasting;
     private final List<Sent> sent = new ArrayList<>();
@@ -87,7 +88,7 @@ final class ShortLivedTables implements Readers {
         Admin keepingAll = cluster.plan.trims() ? admin.keeping(TableRetention.of(Duration.ofDays(1))) : admin;
         cluster.world.await(keepingAll.createTable("invoices", 6));
         this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
-        cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
+        this.mixed = cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
@@ -208,8 +209,12 @@ final class ShortLivedTables implements Readers {
                 .toList();
     }
 
-    private final class MixedReader {
-        private final Map<String, Long> lastSequences = new HashMap<>();
+    private long slotOf(Change change) {
+    return mixed.tables().stream().filter(table -> table.name().equals(change.table())).findAny().orElseThrow().slotOf(change.partition());
+}
+
+private final class MixedReader {
+        private final Map<String, Change> lastChanges = new HashMap<>();
         private final Set<String> keys = new HashSet<>();
         private @Nullable Reader reader;
         private int sentBefore = Integer.MAX_VALUE;
@@ -258,10 +263,10 @@ final class ShortLivedTables implements Readers {
         }
 
         private void take(Change change) {
-            Long before = lastSequences.put(change.table() + "/" + change.partition(), change.sequence());
-            boolean followsOn = before == null
-                    ? change.sequence() == 1 || change.table().equals("clicks")
-                    : change.sequence() == before + 1;
+            Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
+    long before = last == null ? 0 : last.sequence();
+            boolean followsOn = change.sequence() == before + 1 || (last == null && change.table().equals("clicks"))
+    || (change.sequence() > before && cluster.history.mayLackNumbers(slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(

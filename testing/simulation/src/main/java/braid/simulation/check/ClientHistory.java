@@ -240,6 +240,13 @@ public final class ClientHistory {
         return !settled || write.id < trimmableAtSettling;
     }
 
+    /** Returns whether an ended shard may have lost changes of a slot between two stamps, which its successors have counted. */
+    public boolean mayLackNumbers(long slot, long after, long before) {
+        Loss known = loss;
+        return known != null && shards.ranges().stream().anyMatch(range ->
+            range.contains(slot) && range.until() >= after && range.until() < before && known.concerns(range.shard()));
+    }
+
     boolean mayBeInherited(Write write) {
         return loss != null && loss.mayBeInherited(write);
     }

@@ -110,7 +110,7 @@ public final class Loss {
         return write.lost
                 && write.possibleShards()
                         .anyMatch(shard ->
-                                !history.shards().isOpen(shard) && (isRestore() || keptByShard.containsKey(shard)));
+                                !history.shards().isOpen(shard) && concerns(shard));
     }
 
     boolean hasEndedBefore(long moment) {
@@ -140,8 +140,9 @@ public final class Loss {
         return shards.stream().anyMatch(shard -> answeredAtByShard.getOrDefault(shard, Write.NEVER) < moment);
     }
 
-    boolean concerns(Write write) {
-        return isRestore() || write.possibleShards().anyMatch(keptByShard::containsKey);
+    boolean concerns(int shard) { return isRestore() || keptByShard.containsKey(shard); }
+
+boolean concerns(Write write) { return isRestore() || write.possibleShards().anyMatch(keptByShard::containsKey);
     }
 
     /** Returns whether a shard that had a write's partition before was recovered after it was sent. That begins an era, as any shard of a stream does. */
