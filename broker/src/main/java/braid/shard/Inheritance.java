@@ -34,7 +34,7 @@ public final class Inheritance {
         }
     }
 
-    private final List<Part> parts = new ArrayList<>(List.of(new InheritedSessions(), new DropNotes()));
+    private final List<Part> parts = new ArrayList<>(List.of(new InheritedSessions(), new DropNotes(), new InheritedMarks()));
 
     Inheritance(Shards shards) {
         shards.tell(observer -> {

@@ -271,7 +271,7 @@ final class ProducerSession {
 
     /** Hands over the batches that should go now. */
     void send(BiConsumer<Link, Batch> out) {
-        if (isIdle() || paused || opening) {
+        if (isIdle() || paused || opening || outcomes.hasStopped()) {
             return;
         }
         if (!inheritedLosses.isEmpty()) {
@@ -491,18 +491,18 @@ final class ProducerSession {
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
-                shard,
-                id,
-                session.since(),
-                batch.number,
-                acknowledged,
-                batch.changes,
-                false,
-                Batch.ANY_RECOVERIES,
-                "",
-                deadlines.next(),
-                batch.tableSum(),
-reached, Objects.requireNonNullElse(ancestry, Batch.ANY_ANCESTRY));
+                        shard,
+                        id,
+                        session.since(),
+                        batch.number,
+                        acknowledged,
+                        batch.changes,
+                        false,
+                        Batch.ANY_RECOVERIES,
+                        "",
+                        deadlines.next(),
+                        batch.tableSum(),
+                        reached, Spans.of(batch.writes), Objects.requireNonNullElse(ancestry, Batch.ANY_ANCESTRY));
     }
 
     private InFlight nextBatch() {

@@ -188,6 +188,7 @@ public sealed interface Event {
             BAD_CURSOR,
             LIMITS,
             RECORDS,
+            SNAPSHOTS,
             UPGRADE
         }
     }

@@ -1,0 +1,79 @@
+package braid.compaction;
+
+import braid.latest.ValueFile;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.model.LogPoint;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.peer.ToShard;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519. */
+public final class CompactionProtocol implements Vocabulary.Protocol {
+    /** Has a shard keep what a snapshot of some tables needs that starts about now, and no lower than a stamp from another shard. */
+    @Tag(1483)
+    public record ReserveSnapshot(int shard, List<Integer> tables, long atLeast) implements ToShard<SnapshotReserved> {}
+
+    /** The snapshot may be as of any stamp from one, which the shard has closed, to another. */
+    @Tag(1484)
+    public record SnapshotReserved(long from, long through) implements Message {}
+
+    /** Succeeds once a shard has compacted some tables up to a snapshot's stamp, and has found that nothing is missing. */
+    @Tag(1485)
+    public record RequireComplete(int shard, List<Integer> tables, long stamp) implements ToShard<Done> {}
+
+    /**
+     * Asks for the next rows of one table as of a position's stamp, from that position up to a partition.
+     *
+     * @param epoch the shard's leader epoch at that stamp
+     * @param prefixes if not empty, only keys that start with one of these are wanted
+     */
+    @Tag(1486)
+    public record ReadSnapshot(int shard, int epoch, Position after, long endPartition, List<String> prefixes)
+            implements ToShard<SnapshotRows> {}
+
+    /** Rows, and where the next read begins unless nothing is left. */
+    @Tag(1487)
+    public record SnapshotRows(List<Piece> pieces, @Nullable Position reached) implements Message {}
+
+    @Tag(1488)
+    public record ListValueTroubles() implements Request<ValueTroubles> {}
+
+    @Tag(1489)
+    public record ValueTroubles(List<ValueTrouble> all) implements Message {}
+
+    /** For the doctor: a table's snapshots are refused, or else its compaction keeps failing with this obstacle. */
+    public record ValueTrouble(String table, boolean isIncomplete, String obstacle) {}
+
+    /** Has a replica copy a file that is not listed yet. {@code BUSY} until it is durable there. */
+    @Tag(1490)
+    public record CopyValueFile(ValueFile file) implements Request<Done> {}
+
+    /** Asks for some of a file's stored pages, from an offset on. */
+    @Tag(1491)
+    public record GetValuePages(ValueFile file, long offset) implements Request<ValuePages> {}
+
+    /** They end where the sender's copy is not sound, and so may be none. The rate of writes at the sender sets their pace. */
+    @Tag(1492)
+    public record ValuePages(Bytes stored, long writtenBytesPerSecond) implements Message {}
+
+    /** Asks for an earlier listing whose files a node has. {@code ALREADY_EXISTS} if it has this file, even damaged. */
+    @Tag(1493)
+    public record FindFallback(ValueFile.Name name) implements Request<FoundFallback> {}
+
+    @Tag(1494)
+    public record FoundFallback(@Nullable NotedListing note) implements Message {}
+
+    /** A listing, and the entry that set it. */
+    public record NotedListing(LogPoint setBy, TableValues.Listing listing) {}
+
+    /** {@code BUSY} unless a replica has applied a stamp, and has every file that its registers list. */
+    @Tag(1495)
+    public record RequireValues(int shard, long stamp) implements Request<Done> {}
+}
