@@ -571,9 +571,9 @@ final class ProducerSession {
         }
     }
 
-    /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. */
+    /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. A named writer gets the same from a new shard. */
     private boolean hasSavedNothing() {
-        return reached.equals(LogPoint.START) && inFlight.stream().allMatch(each -> each.copies == 1);
+        return reached.equals(LogPoint.START) && inFlight.stream().allMatch(each -> each.copies == 1 && Spans.of(each.writes) == null);
     }
 
     private static @Nullable BraidException lossOf(List<PendingWrites> writes) {
