@@ -27,7 +27,7 @@ final class LostSuccessors {
     }
 
     boolean mayInclude(int shard) {
-        return catalog.holding(shard) == null
+        return catalog.charter().formed() && shard >= catalog.foundingShards() && catalog.holding(shard) == null
                 && wasCatalogForced()
                 && !ShardNumbers.of(catalog).isRetired(shard);
     }
