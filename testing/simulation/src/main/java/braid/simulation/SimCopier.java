@@ -55,7 +55,7 @@ final class SimCopier {
     }
 
     boolean hasSaved(int changes) {
-        return saved == changes;
+        return Math.max(0, saved) == changes;
     }
 
     boolean hasCheckpointedSince(long micros) {
