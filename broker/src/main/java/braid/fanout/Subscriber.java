@@ -32,6 +32,12 @@ final class Subscriber extends OutgoingSubscription {
     /** Whether the flow is known to continue the history that the reader has had. */
     private boolean checked;
 
+    /**
+     * A position that the leaders have confirmed after this left the flow for which they were asked. It serves for one more flow: each may
+     * fail further on, sooner than they can answer.
+     */
+    private @Nullable Position confirmed;
+
     /** The question that is out to the leaders, if the flow's pages could not tell. */
     private @Nullable CompletableFuture<Void> asking;
 
@@ -148,14 +154,16 @@ final class Subscriber extends OutgoingSubscription {
     /** Returns whether a flow with this epoch at the position may be read. If it cannot tell, it asks the leaders. */
     private boolean check(int epoch) {
         boolean claimsNothing = !lineage.hasEpoch() && lineage.earliestAt() == Stamps.NONE;
-        checked = claimsNothing || (epoch != Lineage.UNKNOWN_EPOCH && !Lineage.conflict(epoch, lineage.leaderEpoch()));
+        boolean isKnown = epoch != Lineage.UNKNOWN_EPOCH || position.equals(confirmed);
+    confirmed = null;
+    checked = claimsNothing || (isKnown && !Lineage.conflict(epoch, lineage.leaderEpoch()));
         if (checked) {
             asking = null;
         } else if (asking == null) {
             CompletableFuture<Void> answer = flows.judge.confirm(topic.view(), position, lineage);
-            asking = answer;
+            asking = answer; Position asked = position;
             RequestBoundary.run(
-                    flows.loop(), () -> answer, sound -> onAnswer(answer, null), why -> onAnswer(answer, why));
+                    flows.loop(), () -> answer, sound -> { confirmed = answer == asking ? null : asked; onAnswer(answer, null); }, why -> onAnswer(answer, why));
             return false;
         }
         return checked;

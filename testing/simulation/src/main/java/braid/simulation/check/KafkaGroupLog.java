@@ -56,6 +56,12 @@ public final class KafkaGroupLog {
         positionsIn(partition).set((int) (offset % SHIFT_STEP));
     }
 
+    /** A consumer was led over these offsets. After moves, its {@link PartitionReading} checks that they are a gap. */
+    public void onSkipped(int partition, long from, long to) {
+        if (history.hasMoves() && history.loss() != null && from % SHIFT_STEP < to % SHIFT_STEP) {
+        positionsIn(partition).set((int) (from % SHIFT_STEP), (int) (to % SHIFT_STEP)); }
+    }
+
     public void onCommitted(int partition, long offset) {
         int position = (int) (offset % SHIFT_STEP);
         int missed = positionsIn(partition).nextClearBit(firstCommits.computeIfAbsent(partition, none -> position));
