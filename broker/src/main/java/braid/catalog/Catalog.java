@@ -300,6 +300,7 @@ public interface Catalog {
         return recoveries().stream()
                 .skip(recoveriesAccepted())
                 .filter(Recovery::putsGroupsInDoubt)
+.filter(recovery -> recovery.shard() < foundingShards()) // No other shard keeps groups.
                 .toList();
     }
 

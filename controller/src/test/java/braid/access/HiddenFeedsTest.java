@@ -307,7 +307,7 @@ final class HiddenFeedsTest {
                         .map(Class::getSimpleName))
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
-                        "OpenSession",
+                        "OpenSession", "CheckSaved",
                         "GetTicket",
                         "GetStatus",
                         "CheckReady",
