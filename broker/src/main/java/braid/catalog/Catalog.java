@@ -300,7 +300,7 @@ public interface Catalog {
         return recoveries().stream()
                 .skip(recoveriesAccepted())
                 .filter(Recovery::putsGroupsInDoubt)
-.filter(recovery -> recovery.shard() < foundingShards()) // No other shard keeps groups.
+                .filter(recovery -> recovery.shard() < foundingShards()) // No other shard keeps groups.
                 .toList();
     }
 

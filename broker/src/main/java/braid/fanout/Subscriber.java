@@ -155,15 +155,22 @@ final class Subscriber extends OutgoingSubscription {
     private boolean check(int epoch) {
         boolean claimsNothing = !lineage.hasEpoch() && lineage.earliestAt() == Stamps.NONE;
         boolean isKnown = epoch != Lineage.UNKNOWN_EPOCH || position.equals(confirmed);
-    confirmed = null;
-    checked = claimsNothing || (isKnown && !Lineage.conflict(epoch, lineage.leaderEpoch()));
+        confirmed = null;
+        checked = claimsNothing || (isKnown && !Lineage.conflict(epoch, lineage.leaderEpoch()));
         if (checked) {
             asking = null;
         } else if (asking == null) {
             CompletableFuture<Void> answer = flows.judge.confirm(topic.view(), position, lineage);
-            asking = answer; Position asked = position;
+            asking = answer;
+            Position asked = position;
             RequestBoundary.run(
-                    flows.loop(), () -> answer, sound -> { confirmed = answer == asking ? null : asked; onAnswer(answer, null); }, why -> onAnswer(answer, why));
+                    flows.loop(),
+                    () -> answer,
+                    sound -> {
+                        confirmed = answer == asking ? null : asked;
+                        onAnswer(answer, null);
+                    },
+                    why -> onAnswer(answer, why));
             return false;
         }
         return checked;

@@ -1,11 +1,10 @@
 package braid.merge;
 
-import braid.catalog.Emptied;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import braid.catalog.Emptied;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Dates;
@@ -105,7 +104,7 @@ public final class Locator {
         return switch (request.edge()) {
             case EARLIEST -> earliest(feed, map, views, shards);
             case LATEST -> latest(feed, map, views, shards, request);
-case SNAPSHOT -> snapshot(feed, map, views, shards);
+            case SNAPSHOT -> snapshot(feed, map, views, shards);
             case TIME, AGE ->
                 context.clock()
                         .compare()
@@ -181,15 +180,19 @@ case SNAPSHOT -> snapshot(feed, map, views, shards);
     private CompletableFuture<Located> earliest(Feed feed, ShardMap map, List<View> views, BitSet shards) {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
         PartitionSet tables = feed.allPartitions();
-        long emptiedAt = shards.stream().mapToLong(shard -> Emptied.of(context.catalog(), shard)).reduce(Stamps.NONE, Math::max);
-        return highest(shards, shard -> new FixStart(shard, tables)).thenApply(fixed -> Math.max(fixed, emptiedAt)).thenCompose(stamp -> {
-            CompletableFuture<Long> trimmed = stamp == Stamps.NONE
-                    ? completedFuture(Stamps.NONE)
-                    : closePast(stamp, feed, map, views, shards)
-                            .thenCompose(epochs -> findTrim(stamp, feed, map, views, shards));
-            return trimmed.thenApply(
-                    last -> new Located(start, 0, stamp, List.of(), Math.max(last, lastInDroppedLayouts(feed, views))));
-        });
+        long emptiedAt = shards.stream()
+                .mapToLong(shard -> Emptied.of(context.catalog(), shard))
+                .reduce(Stamps.NONE, Math::max);
+        return highest(shards, shard -> new FixStart(shard, tables))
+                .thenApply(fixed -> Math.max(fixed, emptiedAt))
+                .thenCompose(stamp -> {
+                    CompletableFuture<Long> trimmed = stamp == Stamps.NONE
+                            ? completedFuture(Stamps.NONE)
+                            : closePast(stamp, feed, map, views, shards)
+                                    .thenCompose(epochs -> findTrim(stamp, feed, map, views, shards));
+                    return trimmed.thenApply(last ->
+                            new Located(start, 0, stamp, List.of(), Math.max(last, lastInDroppedLayouts(feed, views))));
+                });
     }
 
     /** Returns the stamp up to which a start at the earliest lacks changes of the views' partitions, or 0. */

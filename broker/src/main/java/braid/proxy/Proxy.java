@@ -1,10 +1,10 @@
 package braid.proxy;
 
-import braid.link.Futures;
-import braid.catalog.ShardNews;
 import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
 
+import braid.catalog.ShardNews;
 import braid.link.Dispatcher;
+import braid.link.Futures;
 import braid.link.Gather;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -51,7 +51,8 @@ public final class Proxy {
 
     private final NodeContext context;
     private final Router router;
-    private final Shards shards; private final ShardNews news;
+    private final Shards shards;
+    private final ShardNews news;
     private final Gather forwarding;
     private final Pacer timetable;
     private final Senders senders;
@@ -71,7 +72,8 @@ public final class Proxy {
     public Proxy(NodeContext context, Router router, Shards shards) {
         this.context = context;
         this.router = router;
-        this.shards = shards; this.news = new ShardNews(context.loop(), context.catalog());
+        this.shards = shards;
+        this.news = new ShardNews(context.loop(), context.catalog());
         this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
         this.timetable = new Pacer(context.loop(), context.beat()::micros, this::forwardToLeaders);
         this.senders = new Senders(context);
@@ -85,7 +87,8 @@ public final class Proxy {
     public void start() {
         Dispatcher dispatcher = context.dispatcher();
         dispatcher.serve(
-                GetRoutes.class, (link, request) -> request.ended() == GetRoutes.NO_SHARD
+                GetRoutes.class,
+                (link, request) -> request.ended() == GetRoutes.NO_SHARD
                         ? CompletableFuture.completedFuture(router.routesFor(request))
                         : news.after(request.ended()).thenApply(map -> router.routesFor(request)));
         dispatcher.serve(OpenSession.class, this::open);
@@ -127,7 +130,8 @@ public final class Proxy {
     private CompletableFuture<SessionOpened> open(Link sender, OpenSession open) {
         int shard = open.shard();
         if (mayBeGone(shard)) {
-            return refusalFor(shard, ErrorCode.WRITER_FORGOTTEN).thenCompose(why -> mayBeGone(shard) ? CompletableFuture.failedFuture(why) : open(sender, open));
+            return refusalFor(shard, ErrorCode.WRITER_FORGOTTEN)
+                    .thenCompose(why -> mayBeGone(shard) ? CompletableFuture.failedFuture(why) : open(sender, open));
         }
         int level = router.levelFor(shard, levelOf(sender, open.level()));
         int next = level == 0 ? Leaders.UNKNOWN : router.proxyTo(shard, level - 1);
@@ -235,10 +239,13 @@ public final class Proxy {
 
     /** Finds out whether a shard that this node does not know is gone, or only new. */
     private CompletableFuture<BraidException> refusalFor(int shard, ErrorCode ifGone) {
-        return news.isGone(shard).thenApply(isGone -> isGone ? new BraidException(
-                ifGone,
-                "Shard %d no longer exists, so nobody can tell which writes it saved. Its history has passed retention, or a restore or a forced recovery has given it up."
-                        .formatted(shard)) : context.leaders().unreachable(shard));
+        return news.isGone(shard)
+                .thenApply(isGone -> isGone
+                        ? new BraidException(
+                                ifGone,
+                                "Shard %d no longer exists, so nobody can tell which writes it saved. Its history has passed retention, or a restore or a forced recovery has given it up."
+                                        .formatted(shard))
+                        : context.leaders().unreachable(shard));
     }
 
     private void refuse(Batch batch) {

@@ -1,7 +1,6 @@
 package braid.proxy;
 
 import braid.catalog.Catalog;
-import braid.catalog.Schema.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -104,14 +103,9 @@ final class ProxyTree {
             List<Integer> helpers = Stream.of(2, 1, 0)
                     .flatMap(place -> inTurnsOfZones(List.copyOf(holders(run, place))).stream())
                     .distinct()
-                    
                     .toList();
             return new Branch(
-                    0,
-                    shards.subList(bounds.get(i), bounds.get(i + 1)),
-                    holders(run, 0),
-                    helpers,
-                    bounds.size() - 1);
+                    0, shards.subList(bounds.get(i), bounds.get(i + 1)), holders(run, 0), helpers, bounds.size() - 1);
         });
     }
 

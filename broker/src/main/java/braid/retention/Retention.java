@@ -300,9 +300,7 @@ public final class Retention {
     /** Tells what a start at the earliest lacks, whatever has removed it. What the start passes over counts as removed. */
     public CompletableFuture<Stamped> findTrim(Shard shard, FindTrim request) {
         return KeptChanges.earliestAfter(
-                        shard.startsAt(request.earliestAt(), request.partitions()),
-                        shard.logs(),
-                        request.partitions())
+                        shard.startsAt(request.earliestAt(), request.partitions()), shard.logs(), request.partitions())
                 .thenApply(shard.span()::unlessInherited)
                 .thenApply(Stamped::new);
     }

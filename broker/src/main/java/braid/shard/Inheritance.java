@@ -34,7 +34,8 @@ public final class Inheritance {
         }
     }
 
-    private final List<Part> parts = new ArrayList<>(List.of(new InheritedSessions(), new DropNotes(), new InheritedMarks()));
+    private final List<Part> parts =
+            new ArrayList<>(List.of(new InheritedSessions(), new DropNotes(), new InheritedMarks()));
 
     Inheritance(Shards shards) {
         shards.tell(observer -> {

@@ -1,14 +1,13 @@
 package braid.shard;
 
-import java.util.Comparator;
-import braid.wire.Bytes;
-import braid.wire.Records;
-import java.util.List;
-import java.util.Collections;
 import braid.protocol.NamedWriterProtocol;
-
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.shard.Registers.Register;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
 /** How far each named writer had come in the shards before one. Claims are not passed on, so such a writer is opened again after a move. */
 final class InheritedMarks implements Inheritance.Part {
@@ -24,6 +23,9 @@ final class InheritedMarks implements Inheritance.Part {
 
     @Override
     public Bytes join(String key, List<Bytes> values) {
-        return Collections.max(values, Comparator.comparing(value -> Records.decode(Mark.class, value).position(), NamedWriterProtocol::compare));
+        return Collections.max(
+                values,
+                Comparator.comparing(
+                        value -> Records.decode(Mark.class, value).position(), NamedWriterProtocol::compare));
     }
 }

@@ -146,7 +146,9 @@ final class MergerSubscription extends OutgoingSubscription {
         } else {
             Futures.whenDone(
                     loop,
-                    shard.watches().partitionsToRead(request), partitions -> { toRead = partitions;
+                    shard.watches().partitionsToRead(request),
+                    partitions -> {
+                        toRead = partitions;
                         goOnLater();
                     },
                     this::end);

@@ -1,13 +1,12 @@
 package braid.shard;
 
-import braid.shard.ShardProtocol.OpenWatch;
-
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.OpenWatch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

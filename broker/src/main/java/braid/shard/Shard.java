@@ -1,8 +1,5 @@
 package braid.shard;
 
-import braid.model.TableStamps;
-import braid.model.PartitionSet;
-
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +11,9 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.model.TraceMark.Point;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;

@@ -1,10 +1,9 @@
 package braid.shard;
 
-import braid.catalog.Emptied;
-
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
+import braid.catalog.Emptied;
 import braid.catalog.RangeMove;
 import braid.model.BraidException;
 import braid.model.ErrorCode;

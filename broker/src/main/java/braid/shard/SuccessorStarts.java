@@ -1,23 +1,22 @@
 package braid.shard;
 
-import braid.catalog.Emptied;
-import braid.model.Stamps;
-import braid.shard.ShardProtocol.OpenWatch;
-import braid.model.BraidException;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.catalog.Emptied;
 import braid.history.History;
 import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.shard.MoveProtocol.PassedOver;
 import braid.shard.MoveProtocol.ReadPassedOver;
+import braid.shard.ShardProtocol.OpenWatch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -65,18 +64,23 @@ final class SuccessorStarts {
         boolean knowsOfRetirement = catalog.get(Emptied.KIND, shard.id()) != null;
         return shard.logs()
                 .history()
-                .withLastTrimmed(partitions, trimmed -> trimmed.stream().anyMatch(last -> after.isBefore(last) && last.stamp() <= since))
+                .withLastTrimmed(
+                        partitions,
+                        trimmed -> trimmed.stream().anyMatch(last -> after.isBefore(last) && last.stamp() <= since))
                 .thenAccept(hasMissed -> {
                     if (hasMissed) {
                         throw knowsOfRetirement
                                 ? overtaken()
-                                : new BraidException(ErrorCode.UNAVAILABLE, "The shards before shard " + shard.id() + " are being retired.");
+                                : new BraidException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "The shards before shard " + shard.id() + " are being retired.");
                     }
                 });
     }
 
     private static BraidException overtaken() {
-        return new BraidException(ErrorCode.CURSOR_EXPIRED,
+        return new BraidException(
+                ErrorCode.CURSOR_EXPIRED,
                 "Retention has removed changes that this reader had yet to get when it began at the earliest. Reload your copy, then read from earliest. A longer retention prevents this.");
     }
 
@@ -127,18 +131,22 @@ final class SuccessorStarts {
             History history, PartitionSet partitions, long since, long start) {
         Set<Long> changed = new HashSet<>();
         return history.withLastTrimmed(partitions, trimmed -> {
-trimmed.stream().filter(last -> last.stamp() > since)
+                    trimmed.stream()
+                            .filter(last -> last.stamp() > since)
                             .forEach(last -> changed.add(last.partition()));
                     return trimmed.stream().mapToLong(Position::stamp).reduce(since, Math::max);
                 })
                 .thenCompose(after -> after > start
                         ? CompletableFuture.failedFuture(overtaken())
                         : history.survey(partitions, after, start, piece -> {
-                    for (RunIndex run = piece.runIndex(); run.next(); ) {
-                        changed.add(run.partition()); } })
-.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                        ? Futures.refused(ErrorCode.BUSY, "History was trimmed while its start was looked for.")
-                        : CompletableFuture.failedFuture(error)))
+                                    for (RunIndex run = piece.runIndex(); run.next(); ) {
+                                        changed.add(run.partition());
+                                    }
+                                })
+                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                        ? Futures.refused(
+                                                ErrorCode.BUSY, "History was trimmed while its start was looked for.")
+                                        : CompletableFuture.failedFuture(error)))
                 .thenApply(surveyed -> PartitionSet.of(
                         changed.stream().mapToLong(Long::longValue).toArray()));
     }

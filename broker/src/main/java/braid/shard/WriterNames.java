@@ -1,7 +1,5 @@
 package braid.shard;
 
-import braid.shard.ShardProtocol.Close;
-
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -27,6 +25,7 @@ import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.NamedWriterProtocol.WriterList;
+import braid.shard.ShardProtocol.Close;
 import braid.shard.WriterNameProtocol.Bid;
 import braid.shard.WriterNameProtocol.ClaimName;
 import braid.shard.WriterNameProtocol.ListNames;
@@ -151,10 +150,12 @@ final class WriterNames {
         int home = homeOf(drop.name());
         IntFunction<ToShard<Done>> release = shard -> new ReleaseName(shard, drop.name(), drop.epoch(), false);
         return leaders.call(new ReleaseName(home, drop.name(), drop.epoch(), true))
-                .thenCompose(
-                        done -> leaders.acrossMoves(map -> askAll(besides(home, map.now().shards()), release)
-                                // A shard that had ended may have passed the marks on.
-                                .thenCompose(released -> askAll(map.now().shards().stream().mapToInt(shard -> shard), shard -> new Close(shard, Stamps.NONE)))))
+                .thenCompose(done -> leaders.acrossMoves(map -> askAll(
+                                besides(home, map.now().shards()), release)
+                        // A shard that had ended may have passed the marks on.
+                        .thenCompose(released -> askAll(
+                                map.now().shards().stream().mapToInt(shard -> shard),
+                                shard -> new Close(shard, Stamps.NONE)))))
                 .thenCompose(done -> leaders.call(release.apply(home)));
     }
 

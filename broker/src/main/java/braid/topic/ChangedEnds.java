@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.model.ShardRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -9,8 +8,8 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
+import braid.model.ShardRange;
 import braid.model.Stamps;
-import braid.model.Table;
 import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Ends;
@@ -46,7 +45,9 @@ final class ChangedEnds {
         this.first = feed.layouts().get(0);
         this.after = read.after();
         this.through = shard.closedStamp();
-        this.fromSlot = slots.from(); this.toSlot = slots.to(); shard.span().requireReaching(Stamps.NONE);
+        this.fromSlot = slots.from();
+        this.toSlot = slots.to();
+        shard.span().requireReaching(Stamps.NONE);
     }
 
     static void serve(NodeContext context, Shards shards) {
@@ -57,7 +58,9 @@ final class ChangedEnds {
             CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : requireLeadership(shard);
             return confirmed
                     .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
-                    .thenComposeAsync(feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read).count(), context.loop());
+                    .thenComposeAsync(
+                            feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read).count(),
+                            context.loop());
         });
     }
 
@@ -82,13 +85,13 @@ final class ChangedEnds {
     private static CompletableFuture<Ends> find(NodeContext context, FindEnds find, AtomicLong highestGiven) {
         context.leaders().requireRoom();
         return context.catalog().requireFeed(find.feed()).thenCompose(feed -> {
-            if (!feed.prefixes().isEmpty() || find.shard() < 0 ) {
+            if (!feed.prefixes().isEmpty() || find.shard() < 0) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND,
                         "'%s' has no Kafka partition in shard %d.".formatted(feed.name(), find.shard()));
             }
             slotsOf(context, find.shard());
- int recoveries = context.catalog().recoveries().size();
+            int recoveries = context.catalog().recoveries().size();
             long through = Math.min(find.through(), highestGiven.get());
             CompletableFuture<?> closed = through > Stamps.NONE
                     ? context.leaders().call(new ClosePast(find.shard(), through - 1))

@@ -1,8 +1,5 @@
 package braid.topic;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
-import braid.shard.Inheritance;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -10,6 +7,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Append;
+import braid.shard.Inheritance;
 import braid.shard.LogEntrance;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
@@ -23,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +48,18 @@ final class ColdStart {
     /** Keeps a shard from ending while it is owed parts. It passes the registers on, and has a successor catch up that begins after its cold start. */
     record Senders(NodeContext context, Function<Shard, Reservations> reservations) implements Inheritance.Part {
         @Override
-        public void requireMovable(Shard shard) { reservations.apply(shard).requirePunctual(); }
+        public void requireMovable(Shard shard) {
+            reservations.apply(shard).requirePunctual();
+        }
 
         /** The intakes drop their parts for a shard that is recovered in its move, and it could not ask its own. */
         @Override
         public CompletableFuture<?> beforeEnd(Shard shard) {
-            return shard.span().isSettled() ? reservations.apply(shard).drain() : CompletableFuture.completedFuture(null);
+            return shard.span().isSettled()
+                    ? reservations.apply(shard).drain()
+                    : CompletableFuture.completedFuture(null);
         }
+
         @Override
         public boolean joins(String key) {
             return key.startsWith(SENDERS);
@@ -82,7 +86,7 @@ final class ColdStart {
         }
     }
 
-private record Dated(long stamp, Batch part) {}
+    private record Dated(long stamp, Batch part) {}
 
     private final NodeContext context;
     private final Shard shard;
@@ -98,7 +102,8 @@ private record Dated(long stamp, Batch part) {}
         this.reservations = reservations;
         long startedAfter = shard.marks().coldStartAfter();
         this.senders = shard.registers().under(SENDERS).stream()
-                .filter(sender -> sender.stamp() <= startedAfter || (startedAfter != Stamps.NONE && INHERITED.equals(sender.value())))
+                .filter(sender -> sender.stamp() <= startedAfter
+                        || (startedAfter != Stamps.NONE && INHERITED.equals(sender.value())))
                 .filter(sender -> !shard.span().hasEnded())
                 .toList();
         this.begunAt = context.loop().nowMicros();
@@ -135,7 +140,14 @@ private record Dated(long stamp, Batch part) {}
     }
 
     private void attempt() {
-        if (isOver()) { return; } if (shard.span().hasEnded()) { shard.awaitIntakes(false); return; } Futures.whenDone(
+        if (isOver()) {
+            return;
+        }
+        if (shard.span().hasEnded()) {
+            shard.awaitIntakes(false);
+            return;
+        }
+        Futures.whenDone(
                 context.loop(),
                 Futures.all(senders.stream().map(this::fetch).toList()).thenCompose(this::save),
                 saved -> {

@@ -57,10 +57,11 @@ final class EvictedProducers {
                                 .distinct()
                                 .limit(HASHES_PER_BUCKET)
                                 .toArray(),
-                        buckets.stream().mapToLong(Bucket::latest).max().orElse(0), 0));
+                        buckets.stream().mapToLong(Bucket::latest).max().orElse(0),
+                        0));
     }
 
-/** Notes a mark, a timestamp that none of its records exceeds, and when it was last used. */
+    /** Notes a mark, a timestamp that none of its records exceeds, and when it was last used. */
     void add(String mark, long latest, long usedAt) {
         add(hashOf(mark), latest, usedAt);
     }

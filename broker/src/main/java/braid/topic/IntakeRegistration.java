@@ -46,8 +46,11 @@ final class IntakeRegistration {
     }
 
     private void attempt(int shard) {
-        if (closed) { return; }
-        if (!context.catalog().shardMap().isOpen(shard) && context.catalog().foundingShards() > 0) { // It gets no more parts.
+        if (closed) {
+            return;
+        }
+        if (!context.catalog().shardMap().isOpen(shard)
+                && context.catalog().foundingShards() > 0) { // It gets no more parts.
             begun.clear(shard);
             onEnded(shard);
             return;
@@ -59,5 +62,10 @@ final class IntakeRegistration {
                 refusal -> context.loop().schedule(PAUSE_MICROS, () -> attempt(shard)));
     }
 
-private void onEnded(int shard) { pending.remove(shard); if (!closed) { context.loop().execute(onDone); } }
+    private void onEnded(int shard) {
+        pending.remove(shard);
+        if (!closed) {
+            context.loop().execute(onDone);
+        }
+    }
 }

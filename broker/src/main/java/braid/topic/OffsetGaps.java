@@ -19,14 +19,16 @@ record OffsetGaps(StreamCounts counts, EraStarts known, List<Recovery> recoverie
     /** Returns the gaps in order, as far back as the stream is kept. The start is asked for only if there may be any. */
     CompletableFuture<List<Gap>> find(Supplier<CompletableFuture<Long>> trimmedThrough) {
         Map<Long, List<ShardRange>> byEnd = new TreeMap<>();
-        for (ShardRange range : recoveries.isEmpty() ? List.<ShardRange>of() : counts.map().ranges()) {
+        for (ShardRange range :
+                recoveries.isEmpty() ? List.<ShardRange>of() : counts.map().ranges()) {
             if (!range.isOpen() && recoveries.stream().anyMatch(each -> each.keptIn(range.shard()) < range.until())) {
                 byEnd.computeIfAbsent(range.until(), end -> new ArrayList<>()).add(range);
             }
         }
         return byEnd.isEmpty()
                 ? completedFuture(List.of())
-                : trimmedThrough.get()
+                : trimmedThrough
+                        .get()
                         .thenCompose(start -> Futures.all(byEnd.entrySet().stream()
                                 .filter(ended -> ended.getKey() >= start)
                                 .map(ended -> gapAt(ended.getKey(), ended.getValue()))
@@ -37,7 +39,8 @@ record OffsetGaps(StreamCounts counts, EraStarts known, List<Recovery> recoverie
     /** Returns one gap or none. */
     private CompletableFuture<List<Gap>> gapAt(long end, List<ShardRange> ended) {
         return Futures.all(ended.stream()
-                        .map(range -> known.lostBy(range, counts.feed(), counts.stream(), recoveries, () -> lostBy(range)))
+                        .map(range ->
+                                known.lostBy(range, counts.feed(), counts.stream(), recoveries, () -> lostBy(range)))
                         .toList())
                 .thenApply(lost -> lost.stream().mapToLong(Long::longValue).sum())
                 .thenCompose(lost -> lost == 0
@@ -48,7 +51,9 @@ record OffsetGaps(StreamCounts counts, EraStarts known, List<Recovery> recoverie
 
     private CompletableFuture<Long> lostBy(ShardRange ended) {
         return atEndOf(ended, counts.map().at(ended.until()))
-                .thenCombine(atEndOf(ended, counts.map().after(ended.shard())), (own, inherited) -> Math.max(0, inherited - own));
+                .thenCombine(
+                        atEndOf(ended, counts.map().after(ended.shard())),
+                        (own, inherited) -> Math.max(0, inherited - own));
     }
 
     private CompletableFuture<Long> atEndOf(ShardRange ended, Owners witnesses) {

@@ -1,12 +1,5 @@
 package braid.topic;
 
-import braid.protocol.Numbering.Gap;
-import braid.protocol.Numbering;
-import braid.model.ShardRange;
-import braid.model.ShardMap;
-import braid.model.Owners;
-import braid.catalog.RecoveredRanges;
-import braid.catalog.RangeMove;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,6 +7,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.OffsetBases;
+import braid.catalog.RangeMove;
+import braid.catalog.RecoveredRanges;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Dates;
@@ -22,6 +17,8 @@ import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.TableStamps;
@@ -32,6 +29,8 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
+import braid.protocol.Numbering.Gap;
 import braid.shard.Shard;
 import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.Close;
@@ -44,16 +43,12 @@ import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.topic.TopicProtocol.FindTimestamp;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
 
 /**
  * The offsets of one stream of a feed's first layout. The offset at the end of a stamp is the sum of the partitions'
@@ -76,7 +71,8 @@ final class Offsets {
     private final EraStarts eraStarts;
     private final Feed feed;
     private final int stream;
-    private final ShardMap map; private final StreamCounts counts;
+    private final ShardMap map;
+    private final StreamCounts counts;
 
     private Offsets(NodeContext context, EraStarts eraStarts, ShardMap map, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
@@ -90,7 +86,8 @@ final class Offsets {
         this.eraStarts = eraStarts;
         this.feed = feed;
         this.stream = stream;
-        this.map = map; this.counts = new StreamCounts(leaders, map, feed, stream);
+        this.map = map;
+        this.counts = new StreamCounts(leaders, map, feed, stream);
     }
 
     static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
@@ -99,7 +96,9 @@ final class Offsets {
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.LEAST_JUMP;
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
-                .thenCompose(feed -> context.leaders().acrossMoves(map -> new Offsets(context, eraStarts, map, feed, request.stream()).find(request, List.copyOf(catalog.recoveries()))));
+                .thenCompose(feed -> context.leaders()
+                        .acrossMoves(map -> new Offsets(context, eraStarts, map, feed, request.stream())
+                                .find(request, List.copyOf(catalog.recoveries()))));
     }
 
     static CompletableFuture<Offset> claim(NodeContext context, EraStarts eraStarts, ClaimOffset claim) {
@@ -107,8 +106,11 @@ final class Offsets {
         FindOffset end = new FindOffset(claim.feed(), claim.stream(), Goal.LATEST, claim.offset());
         return context.catalog().requireFeed(claim.feed()).thenCompose(feed -> {
             // The founding shards stay, and so do the refusals that they keep.
-    ShardMap founding = ShardMap.founding(feed.shards());
-    var shards = new Offsets(context, eraStarts, founding, feed, claim.stream()).counts.partitionsIn(founding).keySet();
+            ShardMap founding = ShardMap.founding(feed.shards());
+            var shards = new Offsets(context, eraStarts, founding, feed, claim.stream())
+                    .counts
+                    .partitionsIn(founding)
+                    .keySet();
             int shard = shards.stream().findFirst().orElse(0);
             return RefusedOffsets.claim(context.leaders(), shard, feed, claim, () -> find(context, eraStarts, end));
         });
@@ -118,7 +120,9 @@ final class Offsets {
     private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
         requireErasBegun();
         OffsetBases bases = OffsetBases.of(context.catalog(), feed, stream);
-        return new OffsetGaps(counts, eraStarts, recoveries).find(this::trimmedThrough).thenCompose(gaps -> find(request, recoveries, bases, gaps));
+        return new OffsetGaps(counts, eraStarts, recoveries)
+                .find(this::trimmedThrough)
+                .thenCompose(gaps -> find(request, recoveries, bases, gaps));
     }
 
     /** The era of a successor that was recovered in its move begins where the successor does, which only the map will say. */
@@ -134,16 +138,19 @@ final class Offsets {
         }
     }
 
-private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
+    private CompletableFuture<Offset> find(
+            FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> lastingEarliest(request.given());
             case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST ->
-                atHighest(map, (shard, set) -> leaders.call(new GivenEarliest(
-                        shard,
-                        set,
-                        request.given(),
-                        request.position().stamp(),
-                        request.goal() == Goal.GIVEN_EARLIEST)));
+                atHighest(
+                        map,
+                        (shard, set) -> leaders.call(new GivenEarliest(
+                                shard,
+                                set,
+                                request.given(),
+                                request.position().stamp(),
+                                request.goal() == Goal.GIVEN_EARLIEST)));
             case FIRST_KEPT -> earliestUnlessAt(request.given());
             case TRIMMED -> trimmed();
             case LATEST -> latest();
@@ -159,7 +166,8 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
                 .toList();
         return found.thenCombine(
                 Futures.all(eras),
-                (point, kept) -> new Offset(point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps),
+                (point, kept) -> new Offset(
+                        point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps),
                         point.stamp,
                         recoveries.size(),
                         kept,
@@ -167,12 +175,15 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
                         bases.bases(),
                         point.stranded,
                         point.isTrimmedBySize,
-                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT, gaps));
+                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
+                        gaps));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
-        long kept =
-                RecoveredRanges.ofKafkaPartition(context.catalog(), feed, stream).stream().mapToLong(recovery::keptIn).min().orElseThrow();
+        long kept = RecoveredRanges.ofKafkaPartition(context.catalog(), feed, stream).stream()
+                .mapToLong(recovery::keptIn)
+                .min()
+                .orElseThrow();
         return earliest()
                 .thenCompose(first -> kept < first.stamp()
                         ? completedFuture(Offset.NONE)
@@ -185,17 +196,23 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
 
     /** Spares the count, which reads history files, if nothing has been trimmed since the caller last asked. */
     private CompletableFuture<Point> earliestUnlessAt(long knownStamp) {
-        return trimmedThrough().thenCompose(stamp -> stamp == knownStamp ? completedFuture(new Point(Offset.NONE, stamp)) : at(stamp));
+        return trimmedThrough()
+                .thenCompose(stamp -> stamp == knownStamp ? completedFuture(new Point(Offset.NONE, stamp)) : at(stamp));
     }
 
     private CompletableFuture<Long> trimmedThrough() {
-        return counts.each(map, (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+        return counts.each(
+                        map,
+                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
                 .thenApply(stamps -> stamps.max().orElse(Stamps.NONE));
     }
 
     private CompletableFuture<Point> trimmed() {
         Map<Integer, Long> last = new TreeMap<>();
-        return counts.each(map, (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(trim -> last.merge(shard, trim.stamp(), Math::max)))
+        return counts.each(
+                        map,
+                        (shard, set) -> leaders.call(new Earliest(shard, set))
+                                .thenApply(trim -> last.merge(shard, trim.stamp(), Math::max)))
                 .thenApply(stamps -> stamps.max().orElse(Stamps.NONE))
                 .thenCompose(highest -> counts.ownThrough(shard -> TableStamps.ofAll(requireNonNull(last.get(shard))))
                         .thenApply(changes -> new Point(changes, highest)));
@@ -204,15 +221,19 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */
     private CompletableFuture<Point> lastingEarliest(long reader) {
         Map<Integer, GivenUp> given = new TreeMap<>();
-        return counts.each(map, (shard, set) -> leaders.call(new LastingEarliest(shard, set, reader))
-                        .thenApply(answer -> {
-                            given.put(shard, answer);
-                            return answer.through();
-                        }))
+        return counts.each(
+                        map,
+                        (shard, set) -> leaders.call(new LastingEarliest(shard, set, reader))
+                                .thenApply(answer -> {
+                                    given.put(shard, answer);
+                                    return answer.through();
+                                }))
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)))
                 .thenCompose(first -> {
                     IntFunction<TableStamps> gone = shard -> given.values().stream()
-                            .filter(other -> !other.silent().contains(shard) && map.before(shard).stream().noneMatch(ended -> other.silent().contains(ended.shard())))
+                            .filter(other -> !other.silent().contains(shard)
+                                    && map.before(shard).stream()
+                                            .noneMatch(ended -> other.silent().contains(ended.shard())))
                             .map(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).byTable(), TableStamps::max);
                     boolean isTrimmedBySize =
@@ -234,7 +255,10 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
     }
 
     private CompletableFuture<Point> recent() {
-        return counts.each(map.now(), (shard, set) -> leaders.call(new Count(shard, set, Long.MAX_VALUE)).thenApply(Counted::changes))
+        return counts.each(
+                        map.now(),
+                        (shard, set) -> leaders.call(new Count(shard, set, Long.MAX_VALUE))
+                                .thenApply(Counted::changes))
                 .thenApply(all -> new Point(all.sum(), Stamps.NONE));
     }
 
@@ -278,7 +302,10 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
         if (position.stamp() > last.stamp()) {
             return completedFuture(last);
         }
-        return counts.each(map.at(position.stamp()), (shard, set) -> position.changesIn(set, (part, stamp) -> counts.ask(new Count(shard, part, stamp))))
+        return counts.each(
+                        map.at(position.stamp()),
+                        (shard, set) ->
+                                position.changesIn(set, (part, stamp) -> counts.ask(new Count(shard, part, stamp))))
                 .thenApply(all -> new Point(all.sum(), position.stamp()))
                 .exceptionallyCompose(StreamCounts::retryIfTrimmed);
     }
@@ -296,8 +323,16 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
                                 Dates dates = requireNonNull(byShard.get(shard));
                                 long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
                                 ShardRange range = requireNonNull(map.range(shard));
-    long after = map.before(shard).isEmpty() ? first.stamp() : Math.max(first.stamp(), range.since());
-    return leaders.call(new FindTimestamp(shard, set, after, Math.min(last.stamp(), range.until()), millis, firstStamp))
+                                long after = map.before(shard).isEmpty()
+                                        ? first.stamp()
+                                        : Math.max(first.stamp(), range.since());
+                                return leaders.call(new FindTimestamp(
+                                                shard,
+                                                set,
+                                                after,
+                                                Math.min(last.stamp(), range.until()),
+                                                millis,
+                                                firstStamp))
                                         .thenApply(Stamped::stamp);
                             }));
                 })
@@ -345,7 +380,9 @@ private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recove
                         : search(offset, below, probe, Math.min(step, Long.MAX_VALUE / 4) * 4));
     }
 
-    private CompletableFuture<Point> atHighest(SlotShards shards, BiFunction<Integer, PartitionSet, CompletableFuture<Stamped>> ask) { return counts.each(shards,(shard, set) -> ask.apply(shard, set).thenApply(Stamped::stamp))
+    private CompletableFuture<Point> atHighest(
+            SlotShards shards, BiFunction<Integer, PartitionSet, CompletableFuture<Stamped>> ask) {
+        return counts.each(shards, (shard, set) -> ask.apply(shard, set).thenApply(Stamped::stamp))
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)));
     }
 

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.model.ShardRange;
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.link.LinkProtocol.Failure;
@@ -9,6 +8,7 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionIds;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;

@@ -1,7 +1,5 @@
 package braid.topic;
 
-import java.util.Collections;
-import braid.wire.Bytes;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
@@ -14,9 +12,11 @@ import braid.protocol.ProducerConnection.Client;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +90,9 @@ final class ProducerSequences {
             int reuses,
             @Nullable Doubt storedDoubt,
             @Nullable ReusedSequences storedUnanswered,
-            int skipped, boolean precedesLoss) { Mark(
+            int skipped,
+            boolean precedesLoss) {
+        Mark(
                 long producer,
                 int epoch,
                 int next,
@@ -111,7 +113,10 @@ final class ProducerSequences {
                     traces,
                     0,
                     doubt.batches() > 0 ? doubt : null,
-                    null, 0, false); }
+                    null,
+                    0,
+                    false);
+        }
 
         Mark withReuses(int count, ReusedSequences unanswered, int nowSkipped) {
             return new Mark(
@@ -127,12 +132,26 @@ final class ProducerSequences {
                     count,
                     storedDoubt,
                     unanswered.isEmpty() ? null : unanswered,
-                    nowSkipped, false); }
+                    nowSkipped,
+                    false);
+        }
 
         Mark bequeathed(long uptime, boolean isBeforeLoss) {
-            return new Mark(producer, epoch, next, recent, usedAt - uptime, fences, checksums, 0,
-                    stored == null ? null : stored.earlierBy(uptime), reuses, storedDoubt,
-                    storedUnanswered == null ? null : storedUnanswered.earlierBy(uptime), skipped, precedesLoss || isBeforeLoss);
+            return new Mark(
+                    producer,
+                    epoch,
+                    next,
+                    recent,
+                    usedAt - uptime,
+                    fences,
+                    checksums,
+                    0,
+                    stored == null ? null : stored.earlierBy(uptime),
+                    reuses,
+                    storedDoubt,
+                    storedUnanswered == null ? null : storedUnanswered.earlierBy(uptime),
+                    skipped,
+                    precedesLoss || isBeforeLoss);
         }
 
         ReusedSequences unanswered(long now) {
@@ -198,7 +217,9 @@ final class ProducerSequences {
     }
 
     static Stream<Register> lossesIn(Shard shard, String prefix) {
-        return Stream.of(LOST_MARKS, LOST_CHANGES).map(key -> shard.registers().get(prefix + key)).filter(Objects::nonNull);
+        return Stream.of(LOST_MARKS, LOST_CHANGES)
+                .map(key -> shard.registers().get(prefix + key))
+                .filter(Objects::nonNull);
     }
 
     /** Returns the put that ends every producer with a mark, and every other that began before so many recoveries. */
@@ -323,7 +344,11 @@ final class ProducerSequences {
         }
         Register stored = shard.registers().get(key);
         if (stored != null) {
-            Mark mark = markIn(stored); if (mark.precedesLoss || stored.stamp() < lastLoss()) { throw fromBeforeALoss(); } return mark;
+            Mark mark = markIn(stored);
+            if (mark.precedesLoss || stored.stamp() < lastLoss()) {
+                throw fromBeforeALoss();
+            }
+            return mark;
         }
         boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
         if (!goesOn && beganBeforeALoss(batch.producer())) {
@@ -562,7 +587,8 @@ final class ProducerSequences {
         return losses().mapToLong(Register::stamp).max().orElse(0);
     }
 
-    private Stream<Register> losses() { return lossesIn(shard, prefix);
+    private Stream<Register> losses() {
+        return lossesIn(shard, prefix);
     }
 
     private static Loss lossIn(Register register) {

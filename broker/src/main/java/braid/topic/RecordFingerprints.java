@@ -272,7 +272,8 @@ record RecordFingerprints(
     }
 
     RecordFingerprints earlierBy(long micros) {
-        return new RecordFingerprints(connection, own, earlier, movedAt - micros, latest, untraced, dropped, refused, spans, lastRefusal);
+        return new RecordFingerprints(
+                connection, own, earlier, movedAt - micros, latest, untraced, dropped, refused, spans, lastRefusal);
     }
 
     /** Returns whether a batch may be one whose trace was dropped. */

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Loop;
@@ -8,6 +7,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Batch;
@@ -83,7 +83,8 @@ final class Reservations {
     }
 
     void close() {
-        closed = true; held.clear();
+        closed = true;
+        held.clear();
     }
 
     void onRegisters(List<Register> changed) {
@@ -125,8 +126,13 @@ final class Reservations {
         drains++;
         long deadline = loop.nowMicros() + DRAIN_MICROS;
         CompletableFuture<Void> drained = new CompletableFuture<>();
-        // The first waits for the parts that a cold start fetches, and the second for the reservations that are still being committed.
-        Futures.whenDone(loop, shard.close(Stamps.NONE).thenCompose(ready -> shard.closeForRecord()), present -> awaitParts(drained, deadline), drained::completeExceptionally);
+        // The first waits for the parts that a cold start fetches, and the second for the reservations that are still
+        // being committed.
+        Futures.whenDone(
+                loop,
+                shard.close(Stamps.NONE).thenCompose(ready -> shard.closeForRecord()),
+                present -> awaitParts(drained, deadline),
+                drained::completeExceptionally);
         return drained.whenComplete((done, failure) -> {
             drains--;
             refusesUntil = loop.nowMicros() + STAY_CLOSED_MICROS;
@@ -143,9 +149,13 @@ final class Reservations {
     }
 
     private void awaitParts(CompletableFuture<Void> drained, long deadline) {
-        Held owed = held.values().stream().filter(each -> !isSpent(each)).findFirst().orElse(null);
+        Held owed = held.values().stream()
+                .filter(each -> !isSpent(each))
+                .findFirst()
+                .orElse(null);
         if (closed) {
-            drained.completeExceptionally(new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.", 10));
+            drained.completeExceptionally(
+                    new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.", 10));
         } else if (owed == null) {
             drained.complete(null);
         } else if (loop.nowMicros() > deadline) {

@@ -1,9 +1,9 @@
 package braid.topic;
 
-import braid.model.ErrorCode;
-import braid.model.Owners;
 import braid.link.Futures;
 import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.Owners;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.peer.NodeContext;
@@ -35,14 +35,16 @@ final class Reserver {
 
     /** A round that is yet to be made. */
     final class Plan {
-        final long number; final Owners owners;
+        final long number;
+        final Owners owners;
         final long id = context.loop().random().nextLong();
         private final Set<ProducerBatch> batches = Collections.newSetFromMap(new IdentityHashMap<>());
         private final Map<Integer, LongStream.Builder> keys = new TreeMap<>();
         private final Map<Integer, Reservation> unconfirmed = new TreeMap<>();
         private final Map<Integer, Reservation> confirmed = new TreeMap<>();
 
-        Plan(long number, Owners owners) { this.owners = owners;
+        Plan(long number, Owners owners) {
+            this.owners = owners;
             this.number = number;
         }
 
@@ -54,7 +56,10 @@ final class Reserver {
                 int partition = table.partitionOf(change);
                 LongStream.Builder ofShard =
                         keys.computeIfAbsent(owners.shardOf(table, partition), shard -> LongStream.builder());
-                ofShard.add(change.hasKey() ? Reservation.hashOf(PartitionIds.of(table.id(), partition), change) : Reservation.KEYLESS);
+                ofShard.add(
+                        change.hasKey()
+                                ? Reservation.hashOf(PartitionIds.of(table.id(), partition), change)
+                                : Reservation.KEYLESS);
             }
         }
 
@@ -75,7 +80,8 @@ final class Reserver {
     private final NodeContext context;
     private final int intake;
     private final long patienceMicros;
-    private final IntConsumer onAnswer; private final Runnable onMove;
+    private final IntConsumer onAnswer;
+    private final Runnable onMove;
 
     /** Since when each shard has owed an answer. */
     private final Map<Integer, Long> owing = new TreeMap<>();
@@ -89,7 +95,8 @@ final class Reserver {
     private @Nullable Plan plan;
     private boolean closed;
 
-    Reserver(NodeContext context, int intake, long patienceMicros, IntConsumer onAnswer, Runnable onMove) { this.onMove = onMove;
+    Reserver(NodeContext context, int intake, long patienceMicros, IntConsumer onAnswer, Runnable onMove) {
+        this.onMove = onMove;
         this.context = context;
         this.intake = intake;
         this.patienceMicros = patienceMicros;
@@ -103,7 +110,9 @@ final class Reserver {
 
     /** The intake's own shard is always asked, so that a leader which has lost its majority leaves no keys reserved. */
     void begin(Plan next) {
-        plan = next; ending.keySet().retainAll(next.owners.shards()); if (!next.keys.isEmpty()) {
+        plan = next;
+        ending.keySet().retainAll(next.owners.shards());
+        if (!next.keys.isEmpty()) {
             next.keys.putIfAbsent(intake, LongStream.builder());
         }
         next.keys.forEach((shard, keys) -> next.unconfirmed.put(
@@ -163,7 +172,9 @@ final class Reserver {
     }
 
     private boolean hasLeft(int shard) {
-        return shard != intake && context.catalog().foundingShards() > 0 && !context.catalog().shardMap().isOpen(shard);
+        return shard != intake
+                && context.catalog().foundingShards() > 0
+                && !context.catalog().shardMap().isOpen(shard);
     }
 
     /** A move that takes long must not hold up the batches for other shards. The plan then goes on, and lacks this shard. */
@@ -175,7 +186,9 @@ final class Reserver {
         }
         if (plan != null && plan.id != sent.id() && plan.unconfirmed.containsKey(shard)) {
             ask(shard);
-        } else if (plan != null && plan.unconfirmed.remove(shard) != null && context.loop().nowMicros() - since < patienceMicros) {
+        } else if (plan != null
+                && plan.unconfirmed.remove(shard) != null
+                && context.loop().nowMicros() - since < patienceMicros) {
             onMove.run();
         }
         onAnswer.accept(shard);
@@ -184,7 +197,11 @@ final class Reserver {
     private void onReserved(int shard, Reservation sent, long tookMicros) {
         int step = tookMicros >= patienceWith(shard) ? 1 : tookMicros < patienceMicros / 2 ? -MOST_DOUBLINGS : 0;
         doublings.put(shard, Math.max(0, Math.min(MOST_DOUBLINGS, doublings.getOrDefault(shard, 0) + step)));
-        owing.remove(shard); if (sent.keys().length > 0) { ending.remove(shard); } if (plan != null && plan.id == sent.id()) {
+        owing.remove(shard);
+        if (sent.keys().length > 0) {
+            ending.remove(shard);
+        }
+        if (plan != null && plan.id == sent.id()) {
             plan.unconfirmed.remove(shard);
             plan.confirmed.put(shard, sent);
         } else {

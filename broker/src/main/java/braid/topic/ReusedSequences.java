@@ -38,7 +38,7 @@ record ReusedSequences(long[] entries) {
                 .toArray());
     }
 
-boolean includes(int checksum) {
+    boolean includes(int checksum) {
         return Arrays.stream(entries).anyMatch(entry -> (int) entry == checksum);
     }
 

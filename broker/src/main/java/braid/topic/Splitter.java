@@ -1,7 +1,5 @@
 package braid.topic;
 
-import org.agrona.collections.Int2ObjectHashMap;
-import braid.model.Owners;
 import braid.catalog.Catalog;
 import braid.catalog.DroppedTables;
 import braid.model.BraidException;
@@ -10,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Invariants;
 import braid.model.Limits;
+import braid.model.Owners;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
@@ -23,8 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Sorts the changes of one round by shard. A key's own hash places it, whichever partition its producer chose. */
 final class Splitter {
@@ -35,7 +33,8 @@ final class Splitter {
     private final long leastLastPart;
     private final IntToLongFunction acknowledged;
     private final ChangeFormat change = new ChangeFormat();
-    private final Owners owners; private final Int2ObjectHashMap<ByteWriter> open = new Int2ObjectHashMap<>();
+    private final Owners owners;
+    private final Int2ObjectHashMap<ByteWriter> open = new Int2ObjectHashMap<>();
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Origin> origins = new ArrayList<>();
@@ -43,7 +42,8 @@ final class Splitter {
     private long weight;
 
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
-    Splitter(Catalog catalog, Owners owners, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
+    Splitter(
+            Catalog catalog, Owners owners, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
         this.owners = owners;
         // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
         this.partBytes = (int) (bytes / Math.max(1, owners.shards().size()) * 3 / 2);

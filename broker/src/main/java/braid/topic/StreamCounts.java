@@ -32,7 +32,8 @@ record StreamCounts(Leaders leaders, ShardMap map, Feed feed, int stream) {
     }
 
     /** Puts a question to each of some shards that has any of the stream's partitions. */
-    CompletableFuture<LongStream> each(SlotShards shards, BiFunction<Integer, PartitionSet, CompletableFuture<Long>> ask) {
+    CompletableFuture<LongStream> each(
+            SlotShards shards, BiFunction<Integer, PartitionSet, CompletableFuture<Long>> ask) {
         List<CompletableFuture<Long>> answers = new ArrayList<>();
         partitionsIn(shards).forEach((shard, set) -> answers.add(ask.apply(shard, set)));
         return Futures.all(answers).thenApply(all -> all.stream().mapToLong(Long::longValue));
@@ -54,10 +55,17 @@ record StreamCounts(Leaders leaders, ShardMap map, Feed feed, int stream) {
         return each(map, (shard, set) -> {
                     ShardRange range = rangeOf(shard);
                     TableStamps stamps = stampsOfShard.apply(shard);
-                    LongPredicate hasOwn = stamp -> stamp != Stamps.NONE && (stamp > range.since() || map.standsIn(shard, stamp));
+                    LongPredicate hasOwn =
+                            stamp -> stamp != Stamps.NONE && (stamp > range.since() || map.standsIn(shard, stamp));
                     // The predecessors know where they ended, which takes no read of a log.
-                    CompletableFuture<LongStream> inherited = each(predecessorsOf(shard),
-                            (ended, part) -> sum(ended, part, stamps, hasOwn, stamp -> rangeOf(ended).until()));
+                    CompletableFuture<LongStream> inherited = each(
+                            predecessorsOf(shard),
+                            (ended, part) -> sum(
+                                    ended,
+                                    part,
+                                    stamps,
+                                    hasOwn,
+                                    stamp -> rangeOf(ended).until()));
                     return sum(shard, set, stamps, hasOwn, stamp -> Math.min(stamp, range.until()))
                             .thenCombine(inherited, (all, earlier) -> all - earlier.sum());
                 })
@@ -69,7 +77,8 @@ record StreamCounts(Leaders leaders, ShardMap map, Feed feed, int stream) {
         return leaders.call(request)
                 .thenCompose(counted -> counted.stamp() == request.stamp()
                         ? completedFuture(counted.changes())
-                        : leaders.call(new Close(request.shard(), request.stamp())).thenCompose(closed -> ask(request)));
+                        : leaders.call(new Close(request.shard(), request.stamp()))
+                                .thenCompose(closed -> ask(request)));
     }
 
     /** Returns some shards, but only for the slots from one up to another. */
@@ -84,7 +93,8 @@ record StreamCounts(Leaders leaders, ShardMap map, Feed feed, int stream) {
                 : CompletableFuture.failedFuture(failure);
     }
 
-    private CompletableFuture<Long> sum(int shard, PartitionSet set, TableStamps stamps, LongPredicate isWanted, LongUnaryOperator through) {
+    private CompletableFuture<Long> sum(
+            int shard, PartitionSet set, TableStamps stamps, LongPredicate isWanted, LongUnaryOperator through) {
         return stamps.split(set).entrySet().stream()
                 .filter(part -> isWanted.test(part.getKey()))
                 .map(part -> ask(new Count(shard, part.getValue(), through.applyAsLong(part.getKey()))))

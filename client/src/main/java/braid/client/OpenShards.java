@@ -28,7 +28,9 @@ final class OpenShards {
             return 0;
         }
         // The founding shard takes fewer divisions to find than the slot.
-        long slot = cutsNoFoundingShard ? table.foundingShardOf(partition) * Table.SLOTS_PER_SHARD : table.slotOf(partition);
+        long slot = cutsNoFoundingShard
+                ? table.foundingShardOf(partition) * Table.SLOTS_PER_SHARD
+                : table.slotOf(partition);
         int found = Arrays.binarySearch(starts, slot);
         return found >= 0 ? found : -found - 2;
     }

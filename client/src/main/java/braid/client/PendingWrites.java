@@ -78,8 +78,8 @@ final class PendingWrites {
         this.table = whole.table;
         this.account = whole.account;
         this.generation = whole.generation;
-this.position = whole.position;
-this.span = whole.span;
+        this.position = whole.position;
+        this.span = whole.span;
         this.among = shards;
         this.place = place;
         bytes = new ByteWriter();

@@ -167,10 +167,12 @@ final class ProducerSession {
     }
 
     private long idleMicros() {
- return opened == null || opened.stayMicros() == 0 ? IDLE_MICROS : Math.min(IDLE_MICROS, opened.stayMicros() / 2);
-}
+        return opened == null || opened.stayMicros() == 0
+                ? IDLE_MICROS
+                : Math.min(IDLE_MICROS, opened.stayMicros() / 2);
+    }
 
-/** Puts writes ahead of those that wait. Nothing has been sent yet. */
+    /** Puts writes ahead of those that wait. Nothing has been sent yet. */
     void addFirst(PendingWrites write) {
         add(write);
         waiting.addFirst(waiting.removeLast());
@@ -491,18 +493,20 @@ final class ProducerSession {
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
-                        shard,
-                        id,
-                        session.since(),
-                        batch.number,
-                        acknowledged,
-                        batch.changes,
-                        false,
-                        Batch.ANY_RECOVERIES,
-                        "",
-                        deadlines.next(),
-                        batch.tableSum(),
-                        reached, Spans.of(batch.writes), Objects.requireNonNullElse(ancestry, Batch.ANY_ANCESTRY));
+                shard,
+                id,
+                session.since(),
+                batch.number,
+                acknowledged,
+                batch.changes,
+                false,
+                Batch.ANY_RECOVERIES,
+                "",
+                deadlines.next(),
+                batch.tableSum(),
+                reached,
+                Spans.of(batch.writes),
+                Objects.requireNonNullElse(ancestry, Batch.ANY_ANCESTRY));
     }
 
     private InFlight nextBatch() {
@@ -573,7 +577,8 @@ final class ProducerSession {
 
     /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. A named writer gets the same from a new shard. */
     private boolean hasSavedNothing() {
-        return reached.equals(LogPoint.START) && inFlight.stream().allMatch(each -> each.copies == 1 && Spans.of(each.writes) == null);
+        return reached.equals(LogPoint.START)
+                && inFlight.stream().allMatch(each -> each.copies == 1 && Spans.of(each.writes) == null);
     }
 
     private static @Nullable BraidException lossOf(List<PendingWrites> writes) {

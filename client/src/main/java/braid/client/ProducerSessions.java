@@ -1,11 +1,10 @@
 package braid.client;
 
-import braid.model.ErrorCode;
-
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
@@ -55,7 +54,6 @@ final class ProducerSessions implements EndedSessions.Successors {
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
     private long bytesSent;
-    
 
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend, IntConsumer doubtsShards) {
         this.nodes = nodes;
@@ -141,8 +139,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     @Override
     public void putFirst(List<PendingWrites> unsaved) {
         for (int i = unsaved.size() - 1; i >= 0; i--) {
-            divide(unsaved.get(i))
-                    .forEach(part -> busySessionAt(part.place).addFirst(part));
+            divide(unsaved.get(i)).forEach(part -> busySessionAt(part.place).addFirst(part));
         }
     }
 
@@ -153,8 +150,12 @@ final class ProducerSessions implements EndedSessions.Successors {
         if (write.span == null || parts.get(0).shard() == before) {
             return parts;
         }
-        outcomes.fail(parts, new BraidException(ErrorCode.WRITER_FORGOTTEN,
-                "Shard %d has passed its partitions on. Open the writer '%s' again, and go on from its checkpoint.".formatted(before, write.span.name())));
+        outcomes.fail(
+                parts,
+                new BraidException(
+                        ErrorCode.WRITER_FORGOTTEN,
+                        "Shard %d has passed its partitions on. Open the writer '%s' again, and go on from its checkpoint."
+                                .formatted(before, write.span.name())));
         return List.of();
     }
 

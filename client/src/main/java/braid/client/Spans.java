@@ -31,7 +31,7 @@ final class Spans {
     boolean chain(PendingWrites write) {
         Bytes position = requireNonNull(write.position);
         PendingWrites.Result placed = write.results.get(0);
-int shard = write.shard();
+        int shard = write.shard();
         ShardMarks known = marks.get(shard);
         if (known != null
                 && known.cover(requireNonNull(placed.destination).table.slotOf(placed.partition), position)) {

@@ -122,7 +122,9 @@ public final class Writer {
     }
 
     void writeAt(Bytes position, String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        PendingWrites write = PendingWrites.of(shares.get(), table, tables.get(table), sessions.shards(), key, value, headers); write.position = position;
+        PendingWrites write =
+                PendingWrites.of(shares.get(), table, tables.get(table), sessions.shards(), key, value, headers);
+        write.position = position;
         var unused = add(write);
     }
 
@@ -245,8 +247,11 @@ public final class Writer {
                                         new Destination(feed, () -> lookUp(name), lost -> tables.remove(name, lost))),
                 table -> {
                     if (sessions.shards() == OpenShards.NONE) { // A node of an earlier release names none.
- sessions.moveTo(new OpenShards(ShardMap.founding(table.table.shards()).ranges())); }
- tables.put(name, table); sessions.openAhead();
+                        sessions.moveTo(new OpenShards(
+                                ShardMap.founding(table.table.shards()).ranges()));
+                    }
+                    tables.put(name, table);
+                    sessions.openAhead();
                     takeBacklog(name).forEach(this::route);
                     pacer.request();
                 },

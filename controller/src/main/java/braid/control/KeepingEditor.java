@@ -1,9 +1,8 @@
 package braid.control;
 
-import braid.catalog.ShardNumbers;
-
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
+import braid.catalog.ShardNumbers;
 import braid.link.Dispatcher;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -46,7 +45,9 @@ final class KeepingEditor {
                     ErrorCode.NOT_FOUND, "There is no table named '" + request.table() + "'. See 'braid table list'.");
         }
         if (request.latest() && catalog.get(ShardNumbers.KIND, "") != null) {
-            throw new BraidException(ErrorCode.CONFLICT, "A cluster whose shards have split, merged or moved cannot keep latest values.");
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "A cluster whose shards have split, merged or moved cannot keep latest values.");
         }
         Keeping before = Keeping.of(catalog, own.id());
         long ticket = request.ticket();

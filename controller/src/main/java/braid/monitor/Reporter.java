@@ -200,7 +200,14 @@ final class Reporter {
                                         && !shard.waitingFor().isEmpty())
                                 .count()
                         + ClusterDoctor.withTooFewReplicas(cluster).size(),
-                cluster.available(), lagsOf(measured), (int) cluster.shards().stream().filter(shard -> shard.shard() >= 0 && shard.open()).count(), (int) cluster.moves().stream().filter(move -> move.doneAtMs() == 0).count());
+                cluster.available(),
+                lagsOf(measured),
+                (int) cluster.shards().stream()
+                        .filter(shard -> shard.shard() >= 0 && shard.open())
+                        .count(),
+                (int) cluster.moves().stream()
+                        .filter(move -> move.doneAtMs() == 0)
+                        .count());
     }
 
     private static @Nullable List<GroupLag> lagsOf(Optional<List<MeasuredGroup>> measured) {

@@ -1,13 +1,12 @@
 package braid.placement;
 
-import braid.catalog.Keeping;
-
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.RangeMove.Successor;
 import braid.catalog.Schema;

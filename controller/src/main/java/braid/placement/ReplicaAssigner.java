@@ -118,7 +118,9 @@ public final class ReplicaAssigner {
     }
 
     private CompletableFuture<Boolean> isQuiet() {
-        return !stalls.shunned().isEmpty() || mover.hasFailedLately() || catalog.holdings().stream().anyMatch(Holding::isMoving)
+        return !stalls.shunned().isEmpty()
+                        || mover.hasFailedLately()
+                        || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
                 : plan(node -> true, shard -> true, Set.of())
                         .thenApply(plan -> plan.changes.isEmpty() && plan.moves.isEmpty());
@@ -146,12 +148,22 @@ public final class ReplicaAssigner {
                         holding.shard() != Catalog.SHARD && catalog.shardMap().range(holding.shard()) == null)
                 .toList();
         return worker.submit(() -> {
-            List<Holding> repairs = new PlacementPlanner(members, holdings, isFit, isLed.and(shard -> !leaving.contains(shard)), shunned::contains, stalled).repairs();
+            List<Holding> repairs = new PlacementPlanner(
+                            members,
+                            holdings,
+                            isFit,
+                            isLed.and(shard -> !leaving.contains(shard)),
+                            shunned::contains,
+                            stalled)
+                    .repairs();
             boolean mayEvenOut = isStill && repairs.isEmpty() && leaving.isEmpty();
-            List<Wanted> moves = !mayMove ? List.of() : spread.plan().stream()
-                    .filter(wanted -> isLed.test(wanted.id()) && (mayEvenOut || leaving.contains(wanted.id())))
-                    .toList();
-            return new Plan(members, holdings, mayEvenOut ? planner.apply(retired).plan() : repairs, moves);
+            List<Wanted> moves = !mayMove
+                    ? List.of()
+                    : spread.plan().stream()
+                            .filter(wanted -> isLed.test(wanted.id()) && (mayEvenOut || leaving.contains(wanted.id())))
+                            .toList();
+            return new Plan(
+                    members, holdings, mayEvenOut ? planner.apply(retired).plan() : repairs, moves);
         });
     }
 
@@ -165,8 +177,7 @@ public final class ReplicaAssigner {
 
     /** A shard that can never pass its partitions on is copied instead. */
     private CompletableFuture<Done> startMove(Wanted wanted, Plan plan) {
-        Holding basis =
-                Holding.at(wanted.id(), wanted.shard().nodes());
+        Holding basis = Holding.at(wanted.id(), wanted.shard().nodes());
         List<Integer> target = wanted.successors().get(0).nodes();
         CompletableFuture<Boolean> canMove = !wanted.needsMove()
                 ? completedFuture(false)

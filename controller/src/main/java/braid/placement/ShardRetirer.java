@@ -1,15 +1,11 @@
 package braid.placement;
 
-import braid.catalog.Emptied;
-import braid.model.PartitionSet;
-import braid.shard.ShardProtocol.FixStart;
-import java.util.Collections;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Emptied;
 import braid.catalog.RangeMove;
 import braid.catalog.RecoveredRanges;
 import braid.catalog.Schema;
@@ -18,6 +14,7 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
+import braid.model.PartitionSet;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Words;
@@ -25,7 +22,9 @@ import braid.peer.Leaders;
 import braid.replication.Replicas;
 import braid.shard.MoveProtocol;
 import braid.shard.MoveProtocol.ReadRemains;
+import braid.shard.ShardProtocol.FixStart;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,9 +54,9 @@ public final class ShardRetirer {
     private final Map<Integer, Long> doneSince = new HashMap<>();
 
     /** By move, what {@link #fixStarts} gave in the last round. */
-private final Map<Integer, Long> emptied = new HashMap<>();
+    private final Map<Integer, Long> emptied = new HashMap<>();
 
-private boolean deleting;
+    private boolean deleting;
 
     public ShardRetirer(
             Loop loop, Leaders leaders, CatalogCopy catalog, Editor editor, Replicas replicas, long stayMicros) {
@@ -87,7 +86,7 @@ private boolean deleting;
         List<RangeMove> done = catalog.all(RangeMove.DONE, "");
         doneSince.keySet().retainAll(done.stream().map(RangeMove::id).collect(Collectors.toSet()));
         emptied.keySet().retainAll(doneSince.keySet());
-done.forEach(move -> doneSince.putIfAbsent(move.id(), loop.nowMicros()));
+        done.forEach(move -> doneSince.putIfAbsent(move.id(), loop.nowMicros()));
         return Futures.all(
                 done.stream().filter(this::isDue).map(this::retireIfEmpty).toList());
     }
@@ -103,10 +102,14 @@ done.forEach(move -> doneSince.putIfAbsent(move.id(), loop.nowMicros()));
                         .map(shard -> leaders.call(new ReadRemains(shard)))
                         .toList())
                 .thenCompose(remains -> remains.stream().anyMatch(MoveProtocol.Remains::any)
-                        ? completedFuture(null) : fixStarts(move).thenCompose(emptiedAt -> {
+                        ? completedFuture(null)
+                        : fixStarts(move).thenCompose(emptiedAt -> {
                             // A round later, those who began just before this have passed the shards.
                             boolean isSettled = emptiedAt.equals(emptied.put(move.id(), emptiedAt));
-                            return isSettled ? editor.edit(draft -> retire(draft, move, emptiedAt)).thenRun(() -> {}) : completedFuture(null);
+                            return isSettled
+                                    ? editor.edit(draft -> retire(draft, move, emptiedAt))
+                                            .thenRun(() -> {})
+                                    : completedFuture(null);
                         }));
     }
 

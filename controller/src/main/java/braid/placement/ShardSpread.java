@@ -1,23 +1,22 @@
 package braid.placement;
 
-import braid.catalog.Schema;
-import braid.model.Words;
-import java.util.stream.Collectors;
-
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.RangeMove.Successor;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
+import braid.model.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,10 +35,10 @@ record ShardSpread(List<Member> members, List<Open> shards, IntPredicate isFit) 
     /** What is to become of one shard. */
     record Wanted(Open shard, List<Successor> successors) {
         int id() {
-return shard.range.shard();
-}
+            return shard.range.shard();
+        }
 
-boolean needsMove() {
+        boolean needsMove() {
             return successors.size() > 1
                     || !Set.copyOf(successors.get(0).nodes()).equals(Set.copyOf(shard.nodes));
         }
@@ -76,7 +75,8 @@ boolean needsMove() {
     /** Returns the shards that a move can take off a draining node. One with a node that is down is better repaired by a copy. */
     Set<Integer> onDrainingNodes() {
         return shards.stream()
-                .filter(shard -> !drainingAmong(shard.nodes, members).isEmpty() && shard.nodes.stream().allMatch(isFit::test))
+                .filter(shard -> !drainingAmong(shard.nodes, members).isEmpty()
+                        && shard.nodes.stream().allMatch(isFit::test))
                 .map(shard -> shard.range.shard())
                 .collect(Collectors.toSet());
     }

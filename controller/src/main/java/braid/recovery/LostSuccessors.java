@@ -27,7 +27,9 @@ final class LostSuccessors {
     }
 
     boolean mayInclude(int shard) {
-        return catalog.charter().formed() && shard >= catalog.foundingShards() && catalog.holding(shard) == null
+        return catalog.charter().formed()
+                && shard >= catalog.foundingShards()
+                && catalog.holding(shard) == null
                 && wasCatalogForced()
                 && !ShardNumbers.of(catalog).isRetired(shard);
     }

@@ -307,7 +307,8 @@ final class HiddenFeedsTest {
                         .map(Class::getSimpleName))
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
-                        "OpenSession", "CheckSaved",
+                        "OpenSession",
+                        "CheckSaved",
                         "GetTicket",
                         "GetStatus",
                         "CheckReady",

@@ -56,7 +56,11 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             int nodesDown,
             int shardsWithoutLeader,
             int shardsShortOfACopy,
-            boolean available, @Nullable List<GroupLag> groups, int shardsOpen, int movesUnderWay) implements Message {}
+            boolean available,
+            @Nullable List<GroupLag> groups,
+            int shardsOpen,
+            int movesUnderWay)
+            implements Message {}
 
     /**
      * A group's lag over the streams on which it is known.

@@ -1,12 +1,12 @@
 package braid.protocol;
 
-import braid.model.ShardRange;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Time;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
@@ -70,7 +70,10 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      */
     @Tag(11)
     public record Routes(List<Route> routes, boolean direct, Time time, List<ShardRange> shards) implements Message {
-    public Routes(List<Route> routes, boolean direct, Time time) { this(routes, direct, time, List.of()); } }
+        public Routes(List<Route> routes, boolean direct, Time time) {
+            this(routes, direct, time, List.of());
+        }
+    }
 
     /** The addresses to try, in order, for the shards from {@code firstShard} up to the next route's. */
     public record Route(int firstShard, List<String> addresses) {}
@@ -147,7 +150,9 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             String token,
             @Nullable LeaderTime deadline,
             long tableSum,
-            @Nullable LogPoint follows, @Nullable Span span, int ancestry) {
+            @Nullable LogPoint follows,
+            @Nullable Span span,
+            int ancestry) {
         /** That of a sender without writes in earlier shards, or that learns of losses by other means. */
         public static final int ANY_ANCESTRY = 0;
 
@@ -179,7 +184,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
                 Records.writeNullable(out, Span.class, batch.span);
-out.writeSigned(batch.ancestry);
+                out.writeSigned(batch.ancestry);
             }
 
             @Override
@@ -197,7 +202,8 @@ out.writeSigned(batch.ancestry);
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
                         in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
-                        in.hasRemaining() ? Records.readNullable(in, Span.class) : null, in.hasRemaining() ? in.readInt() : ANY_ANCESTRY);
+                        in.hasRemaining() ? Records.readNullable(in, Span.class) : null,
+                        in.hasRemaining() ? in.readInt() : ANY_ANCESTRY);
             }
         };
 
@@ -245,7 +251,9 @@ out.writeSigned(batch.ancestry);
                     token,
                     deadline,
                     tableSum,
-                    follows, null, ANY_ANCESTRY);
+                    follows,
+                    null,
+                    ANY_ANCESTRY);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
@@ -258,7 +266,6 @@ out.writeSigned(batch.ancestry);
         public static int ancestryOf(long began, int lastRecovery) {
             return 2 * (Long.hashCode(began) + lastRecovery) + 1;
         }
-
 
         public Batch spanning(@Nullable Span named) {
             return named == null
@@ -276,7 +283,8 @@ out.writeSigned(batch.ancestry);
                             deadline,
                             tableSum,
                             follows,
-                            named, ancestry);
+                            named,
+                            ancestry);
         }
 
         public Batch ofToken(String name) {
@@ -293,7 +301,8 @@ out.writeSigned(batch.ancestry);
                     deadline,
                     tableSum,
                     follows,
-                    span, ancestry);
+                    span,
+                    ancestry);
         }
 
         public Batch until(LeaderTime last) {
@@ -310,7 +319,8 @@ out.writeSigned(batch.ancestry);
                     last,
                     tableSum,
                     follows,
-                    span, ancestry);
+                    span,
+                    ancestry);
         }
 
         public Batch forTables(long sum) {
@@ -327,7 +337,8 @@ out.writeSigned(batch.ancestry);
                     deadline,
                     sum,
                     follows,
-                    span, ancestry);
+                    span,
+                    ancestry);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */
@@ -386,7 +397,9 @@ out.writeSigned(batch.ancestry);
             @Nullable LeaderTime time,
             long leadMillis,
             int epoch,
-            long offsetBase, long[] offsetBases) { private static final long[] NO_BASES = {};
+            long offsetBase,
+            long[] offsetBases) {
+        private static final long[] NO_BASES = {};
 
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
@@ -400,7 +413,10 @@ out.writeSigned(batch.ancestry);
                 Records.writeNullable(out, LeaderTime.class, ack.time);
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
-                out.writeSigned(ack.offsetBase); if (ack.offsetBases.length > 0) { out.writeLongs(ack.offsetBases); }
+                out.writeSigned(ack.offsetBase);
+                if (ack.offsetBases.length > 0) {
+                    out.writeLongs(ack.offsetBases);
+                }
             }
 
             @Override
@@ -414,7 +430,9 @@ out.writeSigned(batch.ancestry);
                         Records.readNullable(in, Failure.class),
                         Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
-                        in.readInt(), in.readSigned(), in.hasRemaining() ? in.readLongs() : NO_BASES);
+                        in.readInt(),
+                        in.readSigned(),
+                        in.hasRemaining() ? in.readLongs() : NO_BASES);
             }
         };
 
@@ -423,7 +441,8 @@ out.writeSigned(batch.ancestry);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase, offsetBases);
+            return new Ack(
+                    shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase, offsetBases);
         }
 
         /** Adds the leader's time, and the point in its log that the writer is to keep. */
@@ -437,7 +456,9 @@ out.writeSigned(batch.ancestry);
                     failure,
                     now,
                     leadMillis,
-                    point.epoch(), offsetBase, offsetBases);
+                    point.epoch(),
+                    offsetBase,
+                    offsetBases);
         }
 
         public LogPoint point() {
@@ -447,14 +468,39 @@ out.writeSigned(batch.ancestry);
         public Ack leading(long millis) {
             return millis == leadMillis
                     ? this
-                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBase, offsetBases);
+                    : new Ack(
+                            shard,
+                            session,
+                            number,
+                            stamp,
+                            sequences,
+                            failure,
+                            time,
+                            millis,
+                            epoch,
+                            offsetBase,
+                            offsetBases);
         }
 
         public Ack withOffsetBase(long base) {
-            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base, NO_BASES); }
+            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base, NO_BASES);
+        }
 
- /** Takes one base for each change, or one for all. */
- public Ack withOffsetBases(long[] bases) { return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, bases[0], bases.length == 1 ? NO_BASES : bases); }
+        /** Takes one base for each change, or one for all. */
+        public Ack withOffsetBases(long[] bases) {
+            return new Ack(
+                    shard,
+                    session,
+                    number,
+                    stamp,
+                    sequences,
+                    failure,
+                    time,
+                    leadMillis,
+                    epoch,
+                    bases[0],
+                    bases.length == 1 ? NO_BASES : bases);
+        }
 
         /** Returns the Kafka offset of one of the batch's changes, if its table is pinned. */
         public long offsetOf(int change) {

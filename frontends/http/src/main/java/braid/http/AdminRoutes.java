@@ -165,7 +165,10 @@ final class AdminRoutes {
     }
 
     private static void showFeed(Exchange exchange) {
-        exchange.when(exchange.client().describe(exchange.name()), feed -> exchange.when(admin(exchange).openShards(), shards -> new FeedAnswer(exchange, feed, shards).start()));
+        exchange.when(
+                exchange.client().describe(exchange.name()),
+                feed -> exchange.when(
+                        admin(exchange).openShards(), shards -> new FeedAnswer(exchange, feed, shards).start()));
     }
 
     private static void dropFeed(Exchange exchange) {

@@ -129,7 +129,9 @@ final class Exposition {
         gauge("cluster_nodes_down", cluster.nodesDown());
         gauge("cluster_unavailable", cluster.available() ? 0 : 1);
         gauge("cluster_shards_without_leader", cluster.shardsWithoutLeader());
-        gauge("cluster_shards_short_of_a_copy", cluster.shardsShortOfACopy()); gauge("cluster_shards_open", cluster.shardsOpen()); gauge("cluster_moves_under_way", cluster.movesUnderWay());
+        gauge("cluster_shards_short_of_a_copy", cluster.shardsShortOfACopy());
+        gauge("cluster_shards_open", cluster.shardsOpen());
+        gauge("cluster_moves_under_way", cluster.movesUnderWay());
     }
 
     private void addGroups(List<GroupLag> groups) {

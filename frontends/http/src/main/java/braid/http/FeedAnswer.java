@@ -1,12 +1,12 @@
 package braid.http;
 
-import braid.model.ShardMap;
 import braid.host.real.MemoryBudget;
 import braid.json.FeedView;
 import braid.json.Json;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.model.StreamShares;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,14 +24,16 @@ final class FeedAnswer {
 
     private final Exchange exchange;
     private final Feed feed;
-    private final ShardMap shards; private final StreamShares shares;
+    private final ShardMap shards;
+    private final StreamShares shares;
     private final MemoryBudget.Share held;
     private final StringWriter text = new StringWriter();
     private final JsonGenerator json;
     private int nextStream;
     private boolean scheduled;
 
-    FeedAnswer(Exchange exchange, Feed feed, ShardMap shards) throws IOException { this.shards = shards;
+    FeedAnswer(Exchange exchange, Feed feed, ShardMap shards) throws IOException {
+        this.shards = shards;
         this.exchange = exchange;
         this.feed = feed;
         this.shares = new StreamShares(feed);

@@ -1,10 +1,5 @@
 package braid.http;
 
-import java.util.Set;
-import braid.server.Parts.Part;
-import braid.protocol.WriteProtocol.Ack;
-import braid.model.ShardRange;
-import braid.model.ShardMap;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -14,6 +9,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
@@ -21,9 +18,11 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.CheckNumber;
 import braid.server.BatchSender;
 import braid.server.Parts.Numbers;
+import braid.server.Parts.Part;
 import braid.server.PlainSessions;
 import braid.server.Values;
 import braid.server.WriteScope;
@@ -35,6 +34,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +58,12 @@ final class WriteRoutes {
     private record NewWriter(String writer) {}
 
     private final Site site;
-    private final WriterHistories histories; private final EarlierRequests earlier;
+    private final WriterHistories histories;
+    private final EarlierRequests earlier;
 
     WriteRoutes(Site site) {
-        this.site = site; this.earlier = new EarlierRequests(site.context);
+        this.site = site;
+        this.earlier = new EarlierRequests(site.context);
         this.histories = new WriterHistories(site.loop);
     }
 
@@ -176,7 +178,12 @@ final class WriteRoutes {
                         found -> {
                             requireTable(found.feed());
                             known.put(exchange.name(), found.feed().identity());
-                            return new BodyWrite(site.context, found.feed(), changes, (part, index) -> sessions.save(errand, part)).save();
+                            return new BodyWrite(
+                                            site.context,
+                                            found.feed(),
+                                            changes,
+                                            (part, index) -> sessions.save(errand, part))
+                                    .save();
                         },
                         site.loop);
     }
@@ -198,7 +205,19 @@ final class WriteRoutes {
                             return histories
                                     .recoveriesKnownTo(writer, described, exchange.client())
                                     .thenComposeAsync(
-                                            recoveries -> new BodyWrite(site.context, described.feed(), changes, numbered(exchange, errand, sender, patienceMicros, writer, number, recoveries)).save(),
+                                            recoveries -> new BodyWrite(
+                                                            site.context,
+                                                            described.feed(),
+                                                            changes,
+                                                            numbered(
+                                                                    exchange,
+                                                                    errand,
+                                                                    sender,
+                                                                    patienceMicros,
+                                                                    writer,
+                                                                    number,
+                                                                    recoveries))
+                                                    .save(),
                                             site.loop);
                         },
                         site.loop);
@@ -220,7 +239,8 @@ final class WriteRoutes {
             @Override
             public CompletableFuture<?> admit(Set<Integer> shards, ShardMap map) {
                 return site.loop.nowMicros() > deadline
-                        ? Futures.refused(ErrorCode.TIMED_OUT, "Some partitions are still on their way to another shard.")
+                        ? Futures.refused(
+                                ErrorCode.TIMED_OUT, "Some partitions are still on their way to another shard.")
                         : histories.requireEarlierWrites(writer, shards, map, exchange.client());
             }
 
@@ -232,8 +252,10 @@ final class WriteRoutes {
             @Override
             public CompletableFuture<Void> check(Part part, int index) {
                 return WriteRoutes.check(exchange, part.toCheck(numbers.apply(index)), patienceMicros)
-                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(failure, number - 1,
-                        "This attempt saved nothing, but changes of an earlier one may be saved.")))
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
+                                failure,
+                                number - 1,
+                                "This attempt saved nothing, but changes of an earlier one may be saved.")))
                         .thenRunAsync(() -> {}, site.loop);
             }
 
@@ -241,8 +263,8 @@ final class WriteRoutes {
             public CompletableFuture<Ack> save(Part part, int index) {
                 Numbers place = numbers.apply(index).following(writer.reached().get(part.shard()));
                 return sender.save(errand, part, place, deadline - site.loop.nowMicros())
-                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
-                                        failure, number - 1, "Some of this request's changes may be saved.")));
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                ofOneShard(failure, number - 1, "Some of this request's changes may be saved.")));
             }
         };
     }

@@ -1,11 +1,5 @@
 package braid.http;
 
-import java.util.List;
-import java.util.Set;
-import braid.protocol.WriteProtocol.CheckSaved;
-import braid.model.ShardRange;
-import braid.model.ShardMap;
-import braid.model.LogPoint;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
@@ -14,11 +8,16 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.protocol.ReadProtocol.CheckCursor;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.FindRecovery;
+import braid.protocol.WriteProtocol.CheckSaved;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the node whether a numbered writer began in a history which the cluster has lost, and remembers the answer. Owned by the loop. */
@@ -61,11 +60,16 @@ final class WriterHistories {
 
     /** Fails if a writer has lost writes that these open shards cannot judge: in the shards before them, or in some that are gone. */
     CompletableFuture<?> requireEarlierWrites(WriterId writer, Set<Integer> shards, ShardMap map, BraidClient client) {
-        List<ShardRange> unwritten = shards.stream().filter(shard -> !writer.reached().containsKey(shard)).map(map::range).toList();
+        List<ShardRange> unwritten = shards.stream()
+                .filter(shard -> !writer.reached().containsKey(shard))
+                .map(map::range)
+                .toList();
         return Futures.all(writer.reached().entrySet().stream()
                 .filter(point -> {
                     ShardRange left = map.range(point.getKey());
-                    return left == null || (!left.isOpen() && unwritten.stream().anyMatch(next -> next.overlaps(left.from(), left.to())));
+                    return left == null
+                            || (!left.isOpen()
+                                    && unwritten.stream().anyMatch(next -> next.overlaps(left.from(), left.to())));
                 })
                 .map(point -> requireKept(new CheckSaved(point.getKey(), point.getValue(), null), client))
                 .toList());

@@ -1,6 +1,5 @@
 package braid.json;
 
-import braid.model.ShardMap;
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
@@ -8,6 +7,7 @@ import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.ShardMap;
 import braid.model.SlotShards;
 import braid.model.StreamShares;
 import braid.model.StreamShares.Share;
@@ -45,7 +45,8 @@ public record FeedView(
     /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
     public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
         public static StreamView of(Feed feed, int stream, StreamShares shares, ShardMap shards) {
-            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout(), shards.ranges().isEmpty() ? SlotShards.FOUNDING : shards.now());
+            SortedMap<Integer, Share> byShard =
+                    shares.of(stream, feed.layout(), shards.ranges().isEmpty() ? SlotShards.FOUNDING : shards.now());
             long[] bounds = PartitionSet.union(
                             byShard.values().stream().map(Share::partitions).toList())
                     .bounds();

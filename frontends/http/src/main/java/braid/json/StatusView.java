@@ -1,8 +1,8 @@
 package braid.json;
 
-import braid.protocol.AdminProtocol.MoveStatus;
 import braid.model.ClusterSettings;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -18,7 +18,8 @@ public record StatusView(
         List<NodeView> nodes,
         List<ShardStatus> shards,
         List<String> problems,
-        @Nullable ClusterSettings settings, List<MoveStatus> moves) {
+        @Nullable ClusterSettings settings,
+        List<MoveStatus> moves) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -41,6 +42,7 @@ public record StatusView(
                         .toList(),
                 status.shards(),
                 status.problems(),
-                status.settings(), status.moves());
+                status.settings(),
+                status.moves());
     }
 }

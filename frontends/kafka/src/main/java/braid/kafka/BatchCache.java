@@ -1,13 +1,12 @@
 package braid.kafka;
 
-import braid.model.ShardMap;
-import braid.protocol.Numbering.Gap;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
 import braid.model.Feed;
 import braid.model.PageReader;
-import braid.model.SlotShards;
+import braid.model.ShardMap;
+import braid.protocol.Numbering.Gap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,7 +47,7 @@ final class BatchCache {
     private final MemoryBudget budget;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
     private final Set<Key> withGaps = new LinkedHashSet<>();
-private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
+    private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
 
     /** The fillers beyond each partition's first, in the order of opening. */
@@ -67,10 +66,16 @@ private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
     }
 
     Partition partition(Claim claim) {
-        Key key = new Key(claim.feed().id(), claim.stream(), claim.numbering().recoveries(), claim.numbering().gaps());
+        Key key = new Key(
+                claim.feed().id(),
+                claim.stream(),
+                claim.numbering().recoveries(),
+                claim.numbering().gaps());
         Partition partition = partitions.computeIfAbsent(key, absent -> new Partition(this, claim));
-        if (!key.gaps.isEmpty()) { withGaps.add(key); }
- partition.onEnd(claim.end());
+        if (!key.gaps.isEmpty()) {
+            withGaps.add(key);
+        }
+        partition.onEnd(claim.end());
         return partition;
     }
 
@@ -89,9 +94,16 @@ private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
     /** Tells a partition, if it is in use, that one of its shards has a new count. */
     void onCounted(int feed, int stream, int recoveries) {
         onCounted(new Key(feed, stream, recoveries, List.of()));
-    for (Key key : withGaps) { if (key.feed == feed && key.stream == stream && key.recoveries == recoveries) { onCounted(key); } } }
+        for (Key key : withGaps) {
+            if (key.feed == feed && key.stream == stream && key.recoveries == recoveries) {
+                onCounted(key);
+            }
+        }
+    }
 
-    private void onCounted(Key key) { Partition partition = partitions.get(key); if (partition != null) {
+    private void onCounted(Key key) {
+        Partition partition = partitions.get(key);
+        if (partition != null) {
             partition.endChecks.onCounted();
         }
     }
@@ -149,7 +161,8 @@ private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
         turnedAway.clear();
         readAheads.sweep();
         shrink();
-        partitions.values().removeIf(partition -> !partition.sweep()); withGaps.retainAll(partitions.keySet());
+        partitions.values().removeIf(partition -> !partition.sweep());
+        withGaps.retainAll(partitions.keySet());
         ends.keySet()
                 .retainAll(partitions.keySet().stream()
                         .map(key -> new TopicKey(key.feed, key.recoveries))

@@ -1,14 +1,13 @@
 package braid.kafka;
 
-import braid.model.Feed;
-import braid.model.ShardMap;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.model.Stamps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Confirms where a partition ends, from the {@link ShardEnds} of each of its shards. It sends nothing of its own. */
 final class EndChecks {
@@ -104,7 +103,9 @@ final class EndChecks {
     }
 
     /** Returns a number that changes when one of the shards may have trimmed. */
-    long trimMark() { return shards().stream().mapToLong(ShardEnds::trimmedThrough).sum() + (hasEndedShards ? partition.cache.loop.nowMicros() : 0);
+    long trimMark() {
+        return shards().stream().mapToLong(ShardEnds::trimmedThrough).sum()
+                + (hasEndedShards ? partition.cache.loop.nowMicros() : 0);
     }
 
     /** Raises the partition's end to what its shards have counted. */
@@ -115,12 +116,14 @@ final class EndChecks {
     }
 
     private List<ShardEnds> shards() {
-ShardMap present = partition.cache.broker.context.shardMap();
+        ShardMap present = partition.cache.broker.context.shardMap();
         if (!present.equals(map)) {
             map = present;
             shards = partition.cache.shardsOf(partition, present);
             Feed feed = partition.feed;
-            hasEndedShards = feed.partitionsOf(partition.stream, feed.layouts().get(0), present).size() > shards.size();
+            hasEndedShards = feed.partitionsOf(partition.stream, feed.layouts().get(0), present)
+                            .size()
+                    > shards.size();
             onCounted();
         }
         return shards;

@@ -1,9 +1,7 @@
 package braid.kafka;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import braid.model.ShardRange;
-import braid.model.ShardMap;
+
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -11,6 +9,8 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.Deadlines;
 import braid.protocol.KafkaProtocol;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Takes the batches of all idempotent producers to their intakes, in one request for each turn of the loop.
@@ -61,7 +62,7 @@ final class Outbox {
     }
 
     /** The slot is that of the partition, if its table is pinned. */
- private record Entry(WriteScope errand, long slot, ProducerBatch batch, CompletableFuture<Long> result) {}
+    private record Entry(WriteScope errand, long slot, ProducerBatch batch, CompletableFuture<Long> result) {}
 
     private static final class Load {
         final List<Entry> entries = new ArrayList<>();
@@ -85,7 +86,8 @@ final class Outbox {
         /** Until when a request that has failed still counts as owed. */
         long owedUntil = Long.MIN_VALUE;
 
-        boolean isWatched; boolean awaitsSuccessors;
+        boolean isWatched;
+        boolean awaitsSuccessors;
 
         ToIntake(Loop loop) {
             this.deadlines = new Deadlines(loop);
@@ -96,13 +98,13 @@ final class Outbox {
     private final Loop loop;
     private final BraidClient client;
     private final Map<IntakeId, ToIntake> queues = new LinkedHashMap<>();
-    
+
     /** The shards that have ended and still have a queue, oldest first. */
     private final List<ShardRange> ended = new ArrayList<>();
 
     private ShardMap shards = ShardMap.NONE;
 
-private long unsavedBytes;
+    private long unsavedBytes;
     private boolean pausing;
 
     Outbox(FrontendContext context, BraidClient client) {
@@ -201,13 +203,15 @@ private long unsavedBytes;
         return unsavedBytes > CROWDED_BYTES;
     }
 
-    private void flush() { followMoves();
+    private void flush() {
+        followMoves();
         queues.forEach((intake, queue) -> {
             if (queue.sent.isEmpty()) {
                 queue.late.descendingMap().values().forEach(queue.unsent::addFirst);
                 queue.late.clear();
             }
-            while (!pausing && !queue.awaitsSuccessors
+            while (!pausing
+                    && !queue.awaitsSuccessors
                     && queue.late.isEmpty()
                     && !queue.unsent.isEmpty()
                     && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
@@ -317,8 +321,12 @@ private long unsavedBytes;
                     }
                     load.entries.forEach(entry -> entry.errand.onAnswered());
                 },
-                refusal -> { if (refusal.code() == ErrorCode.MOVED) { onMoved(intake, queue, place, load); return; }
- unsavedBytes -= load.bytes;
+                refusal -> {
+                    if (refusal.code() == ErrorCode.MOVED) {
+                        onMoved(intake, queue, place, load);
+                        return;
+                    }
+                    unsavedBytes -= load.bytes;
                     load.entries.forEach(entry -> entry.result.completeExceptionally(refusal));
                 });
     }

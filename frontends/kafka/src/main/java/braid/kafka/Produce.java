@@ -259,7 +259,8 @@ final class Produce {
         return call.caller()
                 .outbox
                 .add(
-                        call.connection().errand, table,
+                        call.connection().errand,
+                        table,
                         new ProducerBatch(
                                 table.id(),
                                 partition,

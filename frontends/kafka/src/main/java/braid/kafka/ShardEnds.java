@@ -1,7 +1,7 @@
 package braid.kafka;
 
-import braid.model.ErrorCode;
 import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.FindEnds;
@@ -138,7 +138,11 @@ final class ShardEnds {
                 },
                 refusal -> {
                     if (refusal.code() == ErrorCode.MOVED) { // Its partitions then ask the successors.
-                        Futures.whenDone(cache.loop, cache.broker.context.shardsAfter(shard), map -> finish(question), cache.loop::fail);
+                        Futures.whenDone(
+                                cache.loop,
+                                cache.broker.context.shardsAfter(shard),
+                                map -> finish(question),
+                                cache.loop::fail);
                         return;
                     }
                     isObsolete = !refusal.isRetryable();

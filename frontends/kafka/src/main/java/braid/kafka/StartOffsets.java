@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;

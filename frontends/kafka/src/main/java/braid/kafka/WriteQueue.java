@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Saves in order what a producer that is not idempotent sends on one connection. Such a producer sends a refused batch
@@ -118,8 +117,7 @@ final class WriteQueue {
                 })
                 .thenCompose(all -> outcomeOf(writes))
                 .thenCompose(saved -> assurance.confirm())
-                .thenCompose(confirmed ->
-                        writes.get(0))
+                .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
                         failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
@@ -133,7 +131,10 @@ final class WriteQueue {
 
     private Parts partsOf(Feed feed) {
         Table table = feed.tables().get(0);
-        Owners among = owners; return new Parts(feed, partition -> among.shardOf(table, partition),
+        Owners among = owners;
+        return new Parts(
+                feed,
+                partition -> among.shardOf(table, partition),
                 table.pinned() ? Limits.PINNED_BATCH_BYTES : Limits.BATCH_BYTES);
     }
 
@@ -232,7 +233,8 @@ final class WriteQueue {
             moved.add(new Refused(pieces.get(i), batch, starts.get(i), end - starts.get(i)));
         }
 
-        endedShards.add(batch.shard()); begunAt.remove(batch.shard());
+        endedShards.add(batch.shard());
+        begunAt.remove(batch.shard());
     }
 
     /** Sends as one batch what has gathered for a shard. */
@@ -268,7 +270,8 @@ final class WriteQueue {
                             for (int i = 0; i < pieces.size(); i++) {
                                 Piece piece = pieces.get(i);
                                 if (failure == null) {
-piece.assurance.onPartSaved(shard); piece.saved.complete(offsetOf(ack, starts.get(i)));
+                                    piece.assurance.onPartSaved(shard);
+                                    piece.saved.complete(offsetOf(ack, starts.get(i)));
                                 } else {
                                     piece.saved.completeExceptionally(failure);
                                 }
@@ -283,7 +286,8 @@ piece.assurance.onPartSaved(shard); piece.saved.complete(offsetOf(ack, starts.ge
     }
 
     private CompletableFuture<Ack> save(Caller caller, Part batch, long waitsUntil) {
-        return caller.sessions.save(errand, batch)
+        return caller.sessions
+                .save(errand, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
                                 && loop.nowMicros() < waitsUntil

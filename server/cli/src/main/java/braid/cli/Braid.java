@@ -47,7 +47,8 @@ public final class Braid {
 
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
-            ClusterCommand.class, ShardCommand.class,
+            ClusterCommand.class,
+            ShardCommand.class,
             NodeCommand.class,
             TableCommand.class,
             FeedCommand.class,

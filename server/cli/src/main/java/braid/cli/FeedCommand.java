@@ -146,7 +146,10 @@ final class FeedCommand {
 
         @Override
         void run(BraidClient client) {
-            FeedView.Detail detail = FeedView.Detail.of(client.await(client.describe(name)), client.await(client.admin().openShards())); String streams = Output.table(
+            FeedView.Detail detail = FeedView.Detail.of(
+                    client.await(client.describe(name)),
+                    client.await(client.admin().openShards()));
+            String streams = Output.table(
                     List.of("STREAM", "PARTITIONS", "SHARDS", "RANGES"),
                     detail.streamLayout().stream()
                             .map(stream -> List.of(

@@ -19,14 +19,21 @@ import picocli.CommandLine.Parameters;
         name = "shard",
         description = "List the shards, or split, merge or move them. Changing them needs the setting cluster.moves.",
         footer = {"  braid shard list", "  braid shard split 4", "  braid shard merge 12 13"},
-        subcommands = {ShardCommand.ListAll.class, ShardCommand.Split.class, ShardCommand.Merge.class, ShardCommand.Move.class})
+        subcommands = {
+            ShardCommand.ListAll.class,
+            ShardCommand.Split.class,
+            ShardCommand.Merge.class,
+            ShardCommand.Move.class
+        })
 final class ShardCommand {
     private ShardCommand() {}
 
     static String describe(MoveStatus move) {
         return "%s %s to %s: %s."
                 .formatted(
-                        move.doneAtMs() == 0 ? "Moving" : "At " + Instant.ofEpochSecond(move.doneAtMs() / 1000) + " moved",
+                        move.doneAtMs() == 0
+                                ? "Moving"
+                                : "At " + Instant.ofEpochSecond(move.doneAtMs() / 1000) + " moved",
                         Words.shards(move.from()),
                         Words.shards(move.to()),
                         move.reason());
@@ -38,7 +45,8 @@ final class ShardCommand {
             footer = "  braid shard list")
     static final class ListAll extends ClientCommand {
         /** An open shard has its share of every table, from 0 to 1. */
-        private record Row(int shard, String state, @Nullable Double share, int leader, List<Integer> replicas) {}
+        private record Row(
+                int shard, String state, @Nullable Double share, int leader, List<Integer> replicas) {}
 
         private record Listing(List<Row> shards) {}
 
@@ -51,15 +59,22 @@ final class ShardCommand {
                     .sorted(Comparator.comparingLong(shard -> placeOf(open.range(shard.shard()))))
                     .map(shard -> rowOf(shard, open))
                     .toList();
-            output().print(new Listing(rows), Output.table(
-                    List.of("SHARD", "STATE", "SHARE", "LEADER", "REPLICAS"),
-                    rows.stream().map(row -> List.of(
-                            row.shard,
-                            row.state,
-                            row.share == null ? "-" : String.format(Locale.ROOT, "%.1f%%", 100 * row.share),
-                            row.leader < 0 ? "-" : row.leader,
-                            Words.ranges(row.replicas.stream().sorted().toList())))
-                            .toList()));
+            output().print(
+                            new Listing(rows),
+                            Output.table(
+                                    List.of("SHARD", "STATE", "SHARE", "LEADER", "REPLICAS"),
+                                    rows.stream()
+                                            .map(row -> List.of(
+                                                    row.shard,
+                                                    row.state,
+                                                    row.share == null
+                                                            ? "-"
+                                                            : String.format(Locale.ROOT, "%.1f%%", 100 * row.share),
+                                                    row.leader < 0 ? "-" : row.leader,
+                                                    Words.ranges(row.replicas.stream()
+                                                            .sorted()
+                                                            .toList())))
+                                            .toList()));
         }
 
         private static long placeOf(@Nullable ShardRange range) {
@@ -72,8 +87,10 @@ final class ShardCommand {
                 boolean hasEnded = open.now().shards().stream().anyMatch(other -> other > shard.shard());
                 return new Row(shard.shard(), hasEnded ? "ended" : "beginning", null, shard.leader(), shard.replicas());
             }
-            double slots = open.ranges().stream().mapToLong(ShardRange::to).max().orElseThrow();
-            return new Row(shard.shard(), "open", (range.to() - range.from()) / slots, shard.leader(), shard.replicas());
+            double slots =
+                    open.ranges().stream().mapToLong(ShardRange::to).max().orElseThrow();
+            return new Row(
+                    shard.shard(), "open", (range.to() - range.from()) / slots, shard.leader(), shard.replicas());
         }
     }
 
@@ -82,12 +99,16 @@ final class ShardCommand {
                 names = "--nodes",
                 split = ",",
                 paramLabel = "NODE",
-                description = "The three nodes for the new shards, the leader first. Default: those that have the least.")
+                description =
+                        "The three nodes for the new shards, the leader first. Default: those that have the least.")
         List<Integer> nodes = List.of();
 
         final void move(BraidClient client, List<Integer> shards, int parts) {
             MoveStatus move = client.await(client.admin().moveShards(shards, parts, nodes));
-            output().print(move, "The partitions of %s are now in %s.".formatted(Words.shards(move.from()), Words.shards(move.to())));
+            output().print(
+                            move,
+                            "The partitions of %s are now in %s."
+                                    .formatted(Words.shards(move.from()), Words.shards(move.to())));
         }
     }
 
@@ -113,7 +134,10 @@ final class ShardCommand {
             description = "End neighbouring shards, and give their partitions to a new one. No history is copied.",
             footer = {"  braid shard merge 12 13", "  braid shard merge 0 1 2 3 4 5 --parts 2"})
     static final class Merge extends Change {
-        @Parameters(paramLabel = "SHARD", arity = "2..*", description = "Shards that follow each other in 'braid shard list'.")
+        @Parameters(
+                paramLabel = "SHARD",
+                arity = "2..*",
+                description = "Shards that follow each other in 'braid shard list'.")
         List<Integer> shards = List.of();
 
         @Option(names = "--parts", paramLabel = "N", description = "How many shards follow them. Default: 1.")

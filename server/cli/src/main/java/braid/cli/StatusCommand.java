@@ -77,7 +77,7 @@ final class StatusCommand extends ClientCommand {
                         status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
         status.moves().forEach(move -> text.append(ShardCommand.describe(move)).append('\n'));
-status.problems().forEach(problem -> text.append(problem).append('\n'));
+        status.problems().forEach(problem -> text.append(problem).append('\n'));
         for (ShardStatus shard : status.shards()) {
             if (!shard.stalls().isEmpty()) {
                 text.append("Shard %d stalls these streams: %s\n".formatted(shard.shard(), streams(shard.stalls())));

@@ -1,11 +1,7 @@
 package braid.server;
 
-import org.jspecify.annotations.Nullable;
-import braid.shard.InheritedSessions.ReadEarlierBatches;
-import braid.protocol.WriteProtocol.EarlierBatches;
-import braid.model.ShardMap;
-import braid.catalog.ShardNews;
 import braid.catalog.Catalog;
+import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.Network;
@@ -13,13 +9,16 @@ import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.node.Node;
 import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
+import braid.protocol.WriteProtocol.EarlierBatches;
 import braid.shard.Confirmations;
+import braid.shard.InheritedSessions.ReadEarlierBatches;
 import braid.topic.Deliveries;
 import braid.topic.Deliveries.Reached;
 import braid.topic.Deliveries.Recipient;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What one loop of a {@link Frontend} is handed. */
 public final class FrontendContext {
@@ -121,7 +121,7 @@ public final class FrontendContext {
                 .whenCompleteAsync((found, failure) -> {}, loop);
     }
 
-/** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
+    /** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
     public long catalogDrops() {
         return shared.node.context().catalog().drops();
     }
@@ -265,7 +265,7 @@ public final class FrontendContext {
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
-    shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
+            shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
         };
         catalog.onChange(copy);

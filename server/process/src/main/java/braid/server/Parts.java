@@ -1,8 +1,5 @@
 package braid.server;
 
-import java.util.function.IntUnaryOperator;
-import braid.wire.ByteReader;
-import braid.model.Owners;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Limits;
@@ -11,12 +8,14 @@ import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.CheckNumber;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A request's changes, divided by shard into parts that each fit a batch. The same changes and shards always give the same parts. */
@@ -81,7 +80,9 @@ public final class Parts {
                     "",
                     null,
                     count * table.identity(),
-                    numbers.follows, null, Batch.ANY_ANCESTRY);
+                    numbers.follows,
+                    null,
+                    Batch.ANY_ANCESTRY);
         }
     }
 
@@ -102,14 +103,16 @@ public final class Parts {
         }
     }
 
-    private final IntUnaryOperator shardOfPartition; private final int partBytes;
+    private final IntUnaryOperator shardOfPartition;
+    private final int partBytes;
     private final Feed feed;
     private final Table table;
     private final Map<Integer, List<Part>> byShard = new TreeMap<>();
     private final ByteWriter encoded = new ByteWriter();
 
     /** Makes parts of at most so many bytes. */
-    public Parts(Feed table, IntUnaryOperator shardOfPartition, int partBytes) { this.shardOfPartition = shardOfPartition;
+    public Parts(Feed table, IntUnaryOperator shardOfPartition, int partBytes) {
+        this.shardOfPartition = shardOfPartition;
         this.partBytes = partBytes;
         this.feed = table;
         this.table = table.tables().get(0);
@@ -144,7 +147,7 @@ public final class Parts {
         }
     }
 
-/** Returns each shard's parts, in order. */
+    /** Returns each shard's parts, in order. */
     public Map<Integer, List<Part>> byShard() {
         return byShard;
     }

@@ -2,7 +2,6 @@ package braid.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.catalog.Catalog;
 import braid.replication.ReplicaStatus;
 import braid.testing.SimDisk;
 import java.util.HashMap;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * A torn write on one voter and a lost disk on another look like two lost disks, so their shard waits for an operator. This one

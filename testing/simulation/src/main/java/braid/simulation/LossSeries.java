@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.config.NodeConfig.Moves;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -9,6 +8,7 @@ import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Feed;
@@ -22,7 +22,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.SplittableRandom;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -8,7 +7,6 @@ import braid.catalog.Catalog;
 import braid.catalog.RangeMove;
 import braid.catalog.RangeMove.Successor;
 import braid.catalog.Schema;
-import braid.control.Control;
 import braid.link.Futures;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
@@ -22,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -46,7 +45,9 @@ final class RangeMoves {
     /** Returns whether a seed's runs have moves. It takes nothing from their own random numbers. */
     static boolean areIn(long seed) {
         String forced = System.getProperty(PROPERTY);
-        return forced != null ? Boolean.parseBoolean(forced) : new SplittableRandom(~seed).nextInt(RUNS_FOR_ONE_WITH_MOVES) == 0;
+        return forced != null
+                ? Boolean.parseBoolean(forced)
+                : new SplittableRandom(~seed).nextInt(RUNS_FOR_ONE_WITH_MOVES) == 0;
     }
 
     /** Has the catalog's leader, if there is one, replace up to three adjacent shards by up to three others. */
@@ -74,7 +75,8 @@ final class RangeMoves {
     /** Returns once the move is on record. */
     static RangeMove start(SimCluster cluster, List<Integer> ending, List<Successor> successors) {
         SimNode leader = cluster.leaderOf(Catalog.SHARD).orElseThrow();
-        return cluster.world.await(Futures.retrying(leader.host.loop(), 5_000_000, () -> plan(leader, ending, successors)));
+        return cluster.world.await(
+                Futures.retrying(leader.host.loop(), 5_000_000, () -> plan(leader, ending, successors)));
     }
 
     /** Returns whether no move is under way, and every shard ends where the catalog says. */
@@ -110,7 +112,7 @@ final class RangeMoves {
             cluster.await("a leader", () -> cluster.leaderOf(range.shard()).isPresent(), cluster::toString);
             SimNode leader = cluster.leaderOf(range.shard()).orElseThrow();
             PartitionLogs logs = SimCluster.shardOn(leader, range.shard()).logs();
-for (Position end : logs.endsOf(PartitionSet.ALL)) {
+            for (Position end : logs.endsOf(PartitionSet.ALL)) {
                 Table table = catalog.table(PartitionIds.table(end.partition()));
                 check(end.stamp() <= range.until(), "A shard has a change after its end", range, end);
                 check(
@@ -123,7 +125,10 @@ for (Position end : logs.endsOf(PartitionSet.ALL)) {
     }
 
     private static CompletableFuture<RangeMove> plan(SimNode leader, List<Integer> ending, List<Successor> successors) {
-        return leader.node().control().editor().decide(draft -> leader.node().control().mover().plan(draft, ending, successors, "a test"));
+        return leader.node()
+                .control()
+                .editor()
+                .decide(draft -> leader.node().control().mover().plan(draft, ending, successors, "a test"));
     }
 
     private List<Successor> successorsOf(List<Integer> ending, Catalog catalog) {

@@ -40,7 +40,8 @@ final class RivalWriters {
                         random.nextBoolean() ? 3 : 5,
                         random.nextInt(2, 6),
                         policy,
-                        Simulation.tuning(600, 3, 500, 20_000, 0, 0).withMoves(RangeMoves.areIn(seed) ? Moves.ON : Moves.OFF)));
+                        Simulation.tuning(600, 3, 500, 20_000, 0, 0)
+                                .withMoves(RangeMoves.areIn(seed) ? Moves.ON : Moves.OFF)));
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -64,8 +65,10 @@ final class RivalWriters {
         scatter(cluster.pick(List.of(0, 5, 15)), faults::strike);
         scatter(cluster.pick(List.of(1, 4, 12)), () -> start(source));
         scatter(cluster.pick(List.of(0, 2, 6)), () -> disturb(source));
-        if (cluster.plan.hasMoves()) { scatter(cluster.pick(List.of(2, 6, 15)), new RangeMoves(cluster, random, log)::moveSome); }
-if (!cluster.plan.trims() && random.nextBoolean()) {
+        if (cluster.plan.hasMoves()) {
+            scatter(cluster.pick(List.of(2, 6, 15)), new RangeMoves(cluster, random, log)::moveSome);
+        }
+        if (!cluster.plan.trims() && random.nextBoolean()) {
             loseData(faults, source);
         }
         world.runFor(STORM_MICROS);
@@ -75,8 +78,10 @@ if (!cluster.plan.trims() && random.nextBoolean()) {
         source.stopGrowing();
         faults.heal();
         hosts.forEach(SimHost::resume);
-        if (cluster.plan.hasMoves()) { cluster.await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString); }
-cluster.await("every replica to catch up", cluster::isHealthy, cluster::toString);
+        if (cluster.plan.hasMoves()) {
+            cluster.await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
+        }
+        cluster.await("every replica to catch up", cluster::isHealthy, cluster::toString);
         copiers.forEach(SimCopier::retire);
         SimCopier last = add(source);
         source.finish(() -> last.hasSaved(source.size()), () -> last + " " + cluster);

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.Feed;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -16,6 +15,7 @@ import braid.client.Start;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Table;
 import braid.model.TableRetention;
 import braid.testing.SimHost;
@@ -56,7 +56,8 @@ final class ShortLivedTables implements Readers {
     private final SimHost host;
     private final BraidClient client;
     private final TableRetention retention;
-    private final Feed mixed; private final ReusedTable drafts;
+    private final Feed mixed;
+    private final ReusedTable drafts;
     private final MarkedValues passing;
     private final MarkedValues lasting;
     private final List<Sent> sent = new ArrayList<>();
@@ -201,7 +202,8 @@ final class ShortLivedTables implements Readers {
     }
 
     private List<String> leftovers() {
-        return cluster.shardIds().skip(1)
+        return cluster.shardIds()
+                .skip(1)
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
                         .flatMap(node -> passing.filesOn(node.host.disk(), "history." + shard + ".").stream()
@@ -210,10 +212,14 @@ final class ShortLivedTables implements Readers {
     }
 
     private long slotOf(Change change) {
-    return mixed.tables().stream().filter(table -> table.name().equals(change.table())).findAny().orElseThrow().slotOf(change.partition());
-}
+        return mixed.tables().stream()
+                .filter(table -> table.name().equals(change.table()))
+                .findAny()
+                .orElseThrow()
+                .slotOf(change.partition());
+    }
 
-private final class MixedReader {
+    private final class MixedReader {
         private final Map<String, Change> lastChanges = new HashMap<>();
         private final Set<String> keys = new HashSet<>();
         private @Nullable Reader reader;
@@ -264,9 +270,12 @@ private final class MixedReader {
 
         private void take(Change change) {
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
-    long before = last == null ? 0 : last.sequence();
-            boolean followsOn = change.sequence() == before + 1 || (last == null && change.table().equals("clicks"))
-    || (change.sequence() > before && cluster.history.mayLackNumbers(slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
+            long before = last == null ? 0 : last.sequence();
+            boolean followsOn = change.sequence() == before + 1
+                    || (last == null && change.table().equals("clicks"))
+                    || (change.sequence() > before
+                            && cluster.history.mayLackNumbers(
+                                    slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(

@@ -1,13 +1,11 @@
 package braid.simulation;
 
-import braid.model.ShardRange;
-import braid.model.ShardMap;
-import braid.catalog.Schema;
-import braid.catalog.CatalogCopy;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -20,6 +18,8 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.node.Node;
@@ -61,9 +61,11 @@ final class SimCluster {
             return new Plan(nodes, shards, policy, tuning, count);
         }
 
-        boolean hasMoves() { return tuning.moves().areOn(); }
+        boolean hasMoves() {
+            return tuning.moves().areOn();
+        }
 
-/** The nodes take turns. */
+        /** The nodes take turns. */
         String zoneOf(int node) {
             return zones == 0 ? "" : "z" + node % zones;
         }
@@ -195,7 +197,10 @@ final class SimCluster {
     }
 
     /** Returns the catalog's shard and all others that have replicas, by the newest copy of the catalog on a running node. */
-    IntStream shardIds() { if (!plan.hasMoves() && !history.hasMoves()) { return IntStream.range(Catalog.SHARD, plan.shards); }
+    IntStream shardIds() {
+        if (!plan.hasMoves() && !history.hasMoves()) {
+            return IntStream.range(Catalog.SHARD, plan.shards);
+        }
 
         return IntStream.concat(
                         IntStream.range(Catalog.SHARD, plan.shards),
@@ -215,7 +220,7 @@ final class SimCluster {
         return shards[random().nextInt(lowest, lowest + shards.length) - lowest];
     }
 
-List<SimNode> replicasOf(int shard) {
+    List<SimNode> replicasOf(int shard) {
         return nodes.stream()
                 .filter(node -> node.isRunning() && node.node().shards().get(shard) != null)
                 .toList();
@@ -370,7 +375,11 @@ List<SimNode> replicasOf(int shard) {
     /** Returns what forgets the layouts and shards that are made from now on, for when the catalog goes back to this moment. */
     Runnable markLayouts() {
         Map<Integer, Feed> now = new TreeMap<>(feeds);
-        ShardMap shards = history.shards(); return () -> { feeds.putAll(now); history.setShards(shards); };
+        ShardMap shards = history.shards();
+        return () -> {
+            feeds.putAll(now);
+            history.setShards(shards);
+        };
     }
 
     Feed remember(Feed feed) {
@@ -385,7 +394,8 @@ List<SimNode> replicasOf(int shard) {
                 .filter(Objects::nonNull)
                 .forEach(copy -> learn(copy, catalog.epoch()));
         look.run();
-        catalog.onChange(look); catalog.onShardsMoved(() -> learn(catalog.shardMap()));
+        catalog.onChange(look);
+        catalog.onShardsMoved(() -> learn(catalog.shardMap()));
         catalog.onChange(() -> datings.add(catalog.dates()));
         node.shards().all().forEach(shard -> datings.add(shard.dates()));
         node.shards().observe(new Shards.Observer() {
@@ -404,7 +414,7 @@ List<SimNode> replicasOf(int shard) {
         history.setShards(new ShardMap(all.values()));
     }
 
-private void checkId(long seen) {
+    private void checkId(long seen) {
         if (seen == 0) {
             return;
         }

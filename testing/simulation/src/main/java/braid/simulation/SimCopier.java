@@ -135,7 +135,8 @@ final class SimCopier {
         }
         writer = null;
         log.accept(host + " is told " + why.code() + ": " + why.getMessage());
-        boolean isForgotten = why.code() == ErrorCode.WRITER_FORGOTTEN && (cluster.history.loss() != null || cluster.plan.hasMoves());
+        boolean isForgotten =
+                why.code() == ErrorCode.WRITER_FORGOTTEN && (cluster.history.loss() != null || cluster.plan.hasMoves());
         boolean isPassing = isForgotten || why.isRetryable();
         check(isPassing || why.code() == ErrorCode.FENCED, "A named writer was refused", why);
         // An open that its caller has given up may still fence the last program, so that one always comes back.

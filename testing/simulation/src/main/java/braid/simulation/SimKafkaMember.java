@@ -236,10 +236,13 @@ final class SimKafkaMember {
 
     private void consume(int partition, long start) {
         int seat = consumers.size();
-        ownCommits.put(partition, start); long[] due = {start}; consumers.add(new SimKafkaConsumer(cluster, host, team.feed(), partition, start, write -> {
+        ownCommits.put(partition, start);
+        long[] due = {start};
+        consumers.add(new SimKafkaConsumer(cluster, host, team.feed(), partition, start, write -> {
             long offset = consumers.get(seat).offset() - 1;
-    team.log().onSkipped(partition, due[0] < 0 ? offset : due[0], offset);
-    team.log().onRecord(partition, offset, write); due[0] = offset + 1;
+            team.log().onSkipped(partition, due[0] < 0 ? offset : due[0], offset);
+            team.log().onRecord(partition, offset, write);
+            due[0] = offset + 1;
             TeamLog whole = team.whole();
             if (whole != null) {
                 whole.onProcessed(write);

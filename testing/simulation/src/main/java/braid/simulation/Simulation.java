@@ -1,8 +1,8 @@
 package braid.simulation;
 
-import braid.config.NodeConfig.Moves;
 import static braid.model.Invariants.check;
 
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Earliest;
@@ -70,7 +70,7 @@ public final class Simulation {
         world.network().setBufferBytes(pick(1_000, 16_000, 1 << 20));
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
         boolean retires = cluster.plan.tuning().moves().endedStayMicros() == STAY_MICROS;
-// Most runs are short and dense. A few outlast the timeouts of calls and of idle links.
+        // Most runs are short and dense. A few outlast the timeouts of calls and of idle links.
         boolean lengthy = !retires && random.nextInt(25) == 0;
         Faults faults = new Faults(cluster, lengthy, clients, log);
         if (random.nextInt(6) == 0) {
@@ -96,7 +96,9 @@ public final class Simulation {
                 : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
-        SnapshotReaders copies = random.nextBoolean() && !cluster.plan.hasMoves() ? new SnapshotReaders(cluster, changes, clients) : null;
+        SnapshotReaders copies = random.nextBoolean() && !cluster.plan.hasMoves()
+                ? new SnapshotReaders(cluster, changes, clients)
+                : null;
         Traffic traffic = new Traffic(cluster, tables, clients);
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
         browsers.forEach(browser -> clients.add(browser.host));
@@ -119,9 +121,12 @@ public final class Simulation {
                 stormMicros,
                 () -> ShortLivedTables.raiseOrReset(cluster, cluster.pick(tables), log));
         RangeMoves moves = new RangeMoves(cluster, random, log);
-    if (cluster.plan.hasMoves()) { scatter(pick(2, 6, 15, 30), stormMicros, moves::moveSome); }
-    // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
-        boolean disastrous = !cluster.plan.trims() && random.nextInt(cluster.plan.hasMoves() ? 2 : 3) == 0; if (!disastrous) {
+        if (cluster.plan.hasMoves()) {
+            scatter(pick(2, 6, 15, 30), stormMicros, moves::moveSome);
+        }
+        // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
+        boolean disastrous = !cluster.plan.trims() && random.nextInt(cluster.plan.hasMoves() ? 2 : 3) == 0;
+        if (!disastrous) {
             scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
             scatter(pick(0, 1), stormMicros, operator::addFeed);
         }
@@ -178,7 +183,7 @@ public final class Simulation {
             world.runFor(AFTERMATH_MICROS);
         }
 
-log.accept("healing");
+        log.accept("healing");
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
         others.forEach(Readers::settle);
@@ -207,9 +212,11 @@ log.accept("healing");
                 world.nowMicros() / 1000);
     }
 
-    private void checkThatAllHeals(Traffic traffic, Feed changes) { if (cluster.plan.hasMoves()) {
-        await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
-        RangeMoves.verify(cluster); }
+    private void checkThatAllHeals(Traffic traffic, Feed changes) {
+        if (cluster.plan.hasMoves()) {
+            await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
+            RangeMoves.verify(cluster);
+        }
         await("every replica to catch up", cluster::isHealthy, cluster::toString);
         traffic.schedule(1, 1);
         world.runFor(1);
@@ -290,9 +297,10 @@ log.accept("healing");
         // With a fan-out of 2, writes pass several levels of proxies. With 200 shards, a whole feed's merger is wide.
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
         if (withMoves) {
-    boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
-    tuning = tuning.withMoves(retires ? new Moves(true, STAY_MICROS) : Moves.ON); }
-    return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
+            boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
+            tuning = tuning.withMoves(retires ? new Moves(true, STAY_MICROS) : Moves.ON);
+        }
+        return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 
     static Tuning tuning(

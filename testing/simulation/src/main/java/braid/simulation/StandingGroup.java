@@ -10,7 +10,6 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Join;
@@ -79,10 +78,7 @@ final class StandingGroup {
                 .filter(write -> feed.tables().contains(write.table()))
                 .filter(write -> feed.prefixes().isEmpty()
                         || feed.prefixes().stream().anyMatch(write.key().text()::startsWith))
-                .anyMatch(write -> write.position().stamp()
-                        <= trimmedThrough(
-                                write.table(),
-                                write.shard()));
+                .anyMatch(write -> write.position().stamp() <= trimmedThrough(write.table(), write.shard()));
     }
 
     private long trimmedThrough(Table table, int shard) {

@@ -111,7 +111,10 @@ final class Veterans {
         }
     }
 
-    private ShardMap presentShards() { if (!cluster.history.hasMoves()) { return ShardMap.founding(cluster.plan.shards()); }
+    private ShardMap presentShards() {
+        if (!cluster.history.hasMoves()) {
+            return ShardMap.founding(cluster.plan.shards());
+        }
         cluster.await(
                 "the catalog's leader", () -> cluster.leaderOf(Catalog.SHARD).isPresent(), cluster::toString);
         return cluster.leaderOf(Catalog.SHARD)
@@ -217,7 +220,7 @@ final class Veterans {
             onAnswer.accept(key, outcome == Outcome.SAVED);
             if (outcome == Outcome.SAVED) {
                 check(untold.isEmpty(), "A writer was not told that its write was lost", kind, untold, key);
-acknowledged.put(key, place);
+                acknowledged.put(key, place);
                 doubtful.remove(place.shard);
                 toldIn.getOrDefault(place.shard, new ArrayList<>()).add(place.shard);
                 return outcome;
@@ -225,16 +228,19 @@ acknowledged.put(key, place);
             if (kind == Kind.KAFKA) {
                 check(hasSeenALoss, "A producer that began after the last loss was refused", key);
             } else if (outcome == Outcome.TOLD_OF_LOSS) {
-            boolean hasMoves = cluster.history.hasMoves();
+                boolean hasMoves = cluster.history.hasMoves();
                 check(
-                        kind != Kind.LIBRARY || (hasMoves ? takeCauseIn(place.shard) : !untold.isEmpty()) || doubtful.contains(place.shard),
+                        kind != Kind.LIBRARY
+                                || (hasMoves ? takeCauseIn(place.shard) : !untold.isEmpty())
+                                || doubtful.contains(place.shard),
                         "A writer that lost nothing was told of a loss",
                         key);
                 untold.forEach(acknowledged::remove);
                 untold.forEach(lost::remove);
                 // The word may have come from a shard that is gone, and then is about all of that.
                 lost.entrySet()
-                        .removeIf(each -> hasMoves && (each.getValue().shard.contains(place.slot)
+                        .removeIf(each -> hasMoves
+                                && (each.getValue().shard.contains(place.slot)
                                         || lastError.contains(
                                                 "Shard " + each.getValue().shard.shard() + " "))
                                 && acknowledged.remove(each.getKey()) != null);

@@ -1,10 +1,10 @@
 package braid.simulation;
 
-import braid.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.server.BatchSender;
 import braid.server.FrontendContext;
 import braid.server.Parts;
@@ -28,7 +28,9 @@ final class ClosedSenderTest extends Story {
         sender.close();
 
         var refusedAsClosed = new PlainSessions(host.loop(), sender)
-                .save(new WriteScope(context), new Parts(changes, partition -> 0, Limits.BATCH_BYTES).add(0, Bytes.EMPTY))
+                .save(
+                        new WriteScope(context),
+                        new Parts(changes, partition -> 0, Limits.BATCH_BYTES).add(0, Bytes.EMPTY))
                 .handle((ack, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.CLOSED));
 
         assertThat(world.await(refusedAsClosed)).isTrue();

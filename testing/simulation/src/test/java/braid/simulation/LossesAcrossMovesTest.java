@@ -1,22 +1,17 @@
 package braid.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import braid.testing.SimDisk;
-import java.util.stream.LongStream;
-import braid.model.Cursor;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove.Successor;
-import braid.client.BraidClient;
 import braid.client.Batch;
-import braid.client.Reader;
-import braid.client.Start;
+import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.ShardMap;
 import braid.model.Table;
@@ -25,12 +20,16 @@ import braid.protocol.KafkaProtocol;
 import braid.shard.MoveProtocol;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
+import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced recoveries of shards that have ended. Nodes 0 to 2 have the catalog, and nodes 3 to 5 the shard that is lost. */
 class LossesAcrossMovesTest extends Story {
@@ -79,8 +78,8 @@ class LossesAcrossMovesTest extends Story {
         List<Write> resumed = new ArrayList<>();
         new SimKafkaConsumer(cluster, cluster.newHost("consumer"), changes, 0, 3, resumed::add);
         pass(10);
-        
-assertThat(got).isEqualTo(kept);
+
+        assertThat(got).isEqualTo(kept);
         assertThat(resumed).isEqualTo(kept.subList(3, 5));
         assertThat(consumer.offset() % KafkaProtocol.SHIFT_STEP).isEqualTo(10);
     }
@@ -92,7 +91,8 @@ assertThat(got).isEqualTo(kept);
         pass(1);
         survivor = leaderOf(1);
         network.intercept((from, to, envelope, wire) -> {
-            if (!(from.equals(survivor.name()) && envelope.message().getClass().getSimpleName().equals("PeerMessage"))) {
+            if (!(from.equals(survivor.name())
+                    && envelope.message().getClass().getSimpleName().equals("PeerMessage"))) {
                 wire.accept(envelope, 0);
             }
         });
@@ -100,8 +100,8 @@ assertThat(got).isEqualTo(kept);
         world.runUntil(() -> SimCluster.shardOn(survivor, 1).lastLoggedChange()
                 > first.position().stamp());
         cutFromPeers(survivor);
-network.intercept(null);
-writer.host.pause();
+        network.intercept(null);
+        writer.host.pause();
         pass(3);
         moveTo(SAFE);
         writer.host.resume();
@@ -116,7 +116,8 @@ writer.host.pause();
     }
 
     @Test
-    void aShardThatLosesItsWholeLogInItsMoveBeginsAndEndsAgain() { startOnSafeNodes();
+    void aShardThatLosesItsWholeLogInItsMoveBeginsAndEndsAgain() {
+        startOnSafeNodes();
         put(cluster.operator, "key");
         moveTo(DOOMED);
         network.intercept((from, to, envelope, wire) -> {
@@ -128,8 +129,8 @@ writer.host.pause();
                 cluster, List.of(1), List.of(new Successor(0, 9, SAFE), new Successor(9, Table.SLOTS_PER_SHARD, SAFE)));
         world.runUntil(() -> cluster.replicasOf(2).stream()
                 .anyMatch(node -> SimCluster.shardOn(node, 2).span().hasBegunInLog()));
-        
-DOOMED.forEach(id -> node(id).host.crash());
+
+        DOOMED.forEach(id -> node(id).host.crash());
         network.intercept(null);
         pass(5);
         world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
@@ -158,11 +159,12 @@ DOOMED.forEach(id -> node(id).host.crash());
         world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
 
         List<String> salvaged = new ArrayList<>();
-        Salvager salvager = (table, position, change) -> salvaged.add(change.key().text());
+        Salvager salvager =
+                (table, position, change) -> salvaged.add(change.key().text());
         others.forEach(SimNode::restart);
         awaitHealth();
         await(() -> cluster.replicasOf(1).isEmpty());
-others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
+        others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
         assertThat(salvaged).hasSize(3).containsOnly("only in the successor");
     }
 
@@ -174,7 +176,7 @@ others.forEach(node -> salvager.takeLostFiles(node.host.disk()));
                 .get(0);
         survivor = followerOf(1);
         recover();
-world.await(cluster.operator.admin().acceptNewGroups());
+        world.await(cluster.operator.admin().acceptNewGroups());
         RangeMoves.start(cluster, List.of(0, 1), List.of(new Successor(0, 2 * Table.SLOTS_PER_SHARD, SAFE)));
         await(() -> map().isOpen(2));
 
@@ -185,8 +187,8 @@ world.await(cluster.operator.admin().acceptNewGroups());
         PinnedReaders readers = new PinnedReaders(cluster, pinned);
         readers.settle();
         pass(30);
-        
-assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
+
+        assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
         readers.verify();
     }
 
@@ -266,16 +268,19 @@ assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
             recover();
             put(cluster.client(cluster.newHost("later")), "after the recovery");
 
-            assertRefused(ErrorCode.CURSOR_UNSAFE, () -> await(() -> {
-                poll.run();
-                return false;
-            }));
+            assertRefused(
+                    ErrorCode.CURSOR_UNSAFE,
+                    () -> await(() -> {
+                        poll.run();
+                        return false;
+                    }));
             assertThat(got).containsExactly("lost", "before the recovery");
         }
     }
 
     @Test
-    void theChangesThatAnEndedShardHasLostCanBeSalvagedWithTheirNumbers() { startOnSafeNodes();
+    void theChangesThatAnEndedShardHasLostCanBeSalvagedWithTheirNumbers() {
+        startOnSafeNodes();
         put(cluster.operator, "key");
         moveTo(DOOMED);
         awaitHealth();
@@ -296,7 +301,11 @@ assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
 
     /** Each letter is a step: a write, a move, the backup, a move that stops before its shard ends, the restore. */
     @ParameterizedTest
-    @ValueSource(strings = {"wbmwr", "wbwmr", "wbwmwr", "bmwr", "wbwrm", "wbmwrm", "wbmwrmm", "wmbwmr", "wmbmwmr", "wsbwr", "wsbwrm", "mbwmmrm"})
+    @ValueSource(
+            strings = {
+                "wbmwr", "wbwmr", "wbwmwr", "bmwr", "wbwrm", "wbmwrm", "wbmwrmm", "wmbwmr", "wmbmwmr", "wsbwr",
+                "wsbwrm", "mbwmmrm"
+            })
     void aWriterIsToldOfARestoreThatTookItsWritesWhereverItsShardsHaveGone(String steps) {
         start(3, 1, 20, 1);
         BraidClient loser = cluster.client(cluster.newHost("loser"));
@@ -320,8 +329,12 @@ assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
             assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(loser, "refused"));
         }
         put(loser, "key");
-        long kept = steps.substring(0, steps.indexOf('b')).chars().filter(step -> step == 'w').count();
-        assertThat(read(ReadOptions.feed("orders").untilNow())).extracting(Change::sequence)
+        long kept = steps.substring(0, steps.indexOf('b'))
+                .chars()
+                .filter(step -> step == 'w')
+                .count();
+        assertThat(read(ReadOptions.feed("orders").untilNow()))
+                .extracting(Change::sequence)
                 .isEqualTo(LongStream.rangeClosed(1, kept + 1).boxed().toList());
     }
 
@@ -344,17 +357,20 @@ assertThat(cluster.history.deliveries()).isGreaterThanOrEqualTo(40);
     }
 
     private List<String> keysAfter(Cursor cursor) {
-        return read(ReadOptions.feed("orders").from(Start.after(cursor)).untilNow()).stream().map(Change::keyText).toList();
+        return read(ReadOptions.feed("orders").from(Start.after(cursor)).untilNow()).stream()
+                .map(Change::keyText)
+                .toList();
     }
 
     private void startOnSafeNodes() {
         start(3, 1, 20, 1);
         DOOMED.forEach(id -> cluster.addNode());
-await(() -> leaderOf(Catalog.SHARD).node().context().catalog().nodes() == 6);
+        await(() -> leaderOf(Catalog.SHARD).node().context().catalog().nodes() == 6);
         awaitHealth();
     }
 
-    private void startOnDoomedNodes() { startOnSafeNodes();
+    private void startOnDoomedNodes() {
+        startOnSafeNodes();
         moveTo(DOOMED);
         awaitHealth();
     }
@@ -366,7 +382,9 @@ await(() -> leaderOf(Catalog.SHARD).node().context().catalog().nodes() == 6);
     }
 
     private void moveTo(List<Integer> nodes) {
-        int next = RangeMoves.start(cluster, map().now().shards(), List.of(new Successor(0, Table.SLOTS_PER_SHARD, nodes))).id();
+        int next = RangeMoves.start(
+                        cluster, map().now().shards(), List.of(new Successor(0, Table.SLOTS_PER_SHARD, nodes)))
+                .id();
         await(() -> map().isOpen(next));
     }
 

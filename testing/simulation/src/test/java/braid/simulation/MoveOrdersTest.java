@@ -1,22 +1,22 @@
 package braid.simulation;
 
-import java.util.List;
-import braid.protocol.AdminProtocol.ShardStatus;
-import braid.catalog.Catalog;
-import java.util.stream.Collectors;
-import braid.protocol.AdminProtocol.MoveStatus;
-import braid.model.ErrorCode;
-import braid.config.NodeConfig.Policy;
-import braid.protocol.AdminProtocol.ClusterStatus;
-import braid.shard.MoveProtocol;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.catalog.Catalog;
 import braid.config.NodeConfig.Moves;
+import braid.config.NodeConfig.Policy;
+import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.MoveStatus;
+import braid.protocol.AdminProtocol.ShardStatus;
+import braid.shard.MoveProtocol;
 import braid.simulation.SimCluster.Plan;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** What an operator can do with moves, and what the cluster does by itself. */
 class MoveOrdersTest extends Story {
@@ -40,7 +40,9 @@ class MoveOrdersTest extends Story {
         assertThat(order(List.of(0), 3).to()).containsExactly(2, 3, 4);
         assertThat(order(List.of(1, 4), 1).to()).containsExactly(5);
 
-        assertThat(status().moves()).extracting(MoveStatus::reason).containsExactly("an operator's merge", "an operator's split");
+        assertThat(status().moves())
+                .extracting(MoveStatus::reason)
+                .containsExactly("an operator's merge", "an operator's split");
         assertThat(openShards()).extracting(ShardStatus::shard).containsExactly(2, 3, 5);
         assertThat(readToEnd(reader()).changes).hasSize(50);
     }
@@ -87,12 +89,25 @@ class MoveOrdersTest extends Story {
         await(() -> nodesTakingWrites().size() == 9 && RangeMoves.areDone(cluster));
 
         assertThat(status().moves()).extracting(MoveStatus::reason).contains("too few shards for the nodes");
-        assertThat(cluster.nodes.subList(3, 9)).allSatisfy(node -> assertThat(node.node().shards().all())
-                .allMatch(shard -> shard.logs().history().bytesStored() == 0));
-        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> order(leaderOf(Catalog.SHARD).node().context().catalog().shardMap().now().shards(), 2));
+        assertThat(cluster.nodes.subList(3, 9))
+                .allSatisfy(node -> assertThat(node.node().shards().all())
+                        .allMatch(shard -> shard.logs().history().bytesStored() == 0));
+        assertRefused(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> order(
+                        leaderOf(Catalog.SHARD)
+                                .node()
+                                .context()
+                                .catalog()
+                                .shardMap()
+                                .now()
+                                .shards(),
+                        2));
 
-        IntStream.range(0, 3).forEach(node -> world.await(cluster.operator.admin().drain(node)));
-        await(() -> cluster.nodes.subList(0, 3).stream().allMatch(node -> node.node().shards().all().isEmpty()));
+        IntStream.range(0, 3)
+                .forEach(node -> world.await(cluster.operator.admin().drain(node)));
+        await(() -> cluster.nodes.subList(0, 3).stream()
+                .allMatch(node -> node.node().shards().all().isEmpty()));
         save(500, i -> "key" + i);
 
         assertThat(readToEnd(reader()).changes).hasSize(1000);
@@ -108,7 +123,9 @@ class MoveOrdersTest extends Story {
 
     private Set<Integer> nodesTakingWrites() {
         Catalog catalog = node(0).node().context().catalog();
-        return catalog.shardMap().now().shards().stream().flatMap(shard -> catalog.replicasOf(shard).stream()).collect(Collectors.toSet());
+        return catalog.shardMap().now().shards().stream()
+                .flatMap(shard -> catalog.replicasOf(shard).stream())
+                .collect(Collectors.toSet());
     }
 
     private List<ShardStatus> openShards() {

@@ -1,13 +1,12 @@
 package braid.simulation;
 
-import java.util.List;
-import braid.config.NodeConfig.Tuning;
-import braid.config.NodeConfig.Policy;
-import braid.config.NodeConfig.Moves;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.config.NodeConfig;
+import braid.config.NodeConfig.Moves;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +38,8 @@ class MoveWaitsTest extends Story {
     }
 
     private void drain(int from, int to) {
-        IntStream.range(from, to).forEach(node -> world.await(cluster.operator.admin().drain(node)));
+        IntStream.range(from, to)
+                .forEach(node -> world.await(cluster.operator.admin().drain(node)));
     }
 
     private void assertQuicklyAt(int shards) {

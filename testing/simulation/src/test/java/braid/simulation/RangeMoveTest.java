@@ -1,14 +1,11 @@
 package braid.simulation;
 
-import braid.config.NodeConfig.Moves;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove.Successor;
-import braid.client.ReadOptions;
-import braid.client.Reader;
-import braid.client.Start;
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.model.BraidException;
 import braid.model.Cursor;

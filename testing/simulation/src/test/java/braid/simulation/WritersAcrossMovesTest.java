@@ -1,20 +1,19 @@
 package braid.simulation;
 
-import braid.shard.Shard;
-import braid.config.NodeConfig.Policy;
-import braid.config.NodeConfig.Moves;
-import braid.model.ErrorCode;
-import braid.testing.SimDisk;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove;
 import braid.client.ReadOptions;
+import braid.config.NodeConfig.Moves;
+import braid.config.NodeConfig.Policy;
+import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.WriteProtocol;
 import braid.shard.Registers;
+import braid.shard.Shard;
+import braid.testing.SimDisk;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
@@ -120,7 +119,9 @@ class WritersAcrossMovesTest extends Story {
         SimHttp http = new SimHttp(cluster, "writer");
         String path = "POST /v1/tables/orders/changes?writer=%s&number=%d";
         String body = "{\"key\": \"a\", \"value\": \"v\"}";
-        String id = call(http, "POST /v1/tables/orders/writers", "").required("writer").asText();
+        String id = call(http, "POST /v1/tables/orders/writers", "")
+                .required("writer")
+                .asText();
         id = call(http, path.formatted(id, 1), body).required("writer").asText();
         List<SimDisk.Image> earlier = backUp();
         recut(1);
@@ -162,20 +163,23 @@ class WritersAcrossMovesTest extends Story {
 
     @Test
     void shardsAreNotMergedBeyondTheRoomForTheirProducers() {
-        start(new SimCluster.Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1); Table pinned = cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 2)))
+        start(new SimCluster.Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1);
+        Table pinned = cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", 2)))
                 .tables()
                 .get(0);
         SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
         IntStream.range(0, 20).forEach(i -> producer.write(pinned, "key" + i, "value"));
         await(producer::isDone);
-for (int id : List.of(0, 1)) {
-    Shard shard = SimCluster.shardOn(leaderOf(id), id);
-    String offsets = "offsets/" + shard.registers().under("pinned/mark/").get(0).key();
-    world.await(shard.update(List.of(new Registers.Put(offsets, Registers.Put.ANY, Bytes.of(new byte[5 << 19])))));
-}
+        for (int id : List.of(0, 1)) {
+            Shard shard = SimCluster.shardOn(leaderOf(id), id);
+            String offsets =
+                    "offsets/" + shard.registers().under("pinned/mark/").get(0).key();
+            world.await(
+                    shard.update(List.of(new Registers.Put(offsets, Registers.Put.ANY, Bytes.of(new byte[5 << 19])))));
+        }
         var admin = cluster.operator.admin();
-    assertRefused(ErrorCode.TOO_LARGE, () -> world.await(admin.moveShards(List.of(0, 1), 1, List.of())));
-    assertThat(world.await(admin.moveShards(List.of(0), 1, List.of())).to()).hasSize(1);
+        assertRefused(ErrorCode.TOO_LARGE, () -> world.await(admin.moveShards(List.of(0, 1), 1, List.of())));
+        assertThat(world.await(admin.moveShards(List.of(0), 1, List.of())).to()).hasSize(1);
     }
 
     @Test
@@ -191,8 +195,7 @@ for (int id : List.of(0, 1)) {
                                 new KafkaProtocol.FindOffset(changes.id(), 0, KafkaProtocol.Goal.TRIMMED, 0)))
                         .changes())
                 .isZero();
-        assertThat(sum(node -> node.counter("partition_reads_total")))
-                .isEqualTo(reads);
+        assertThat(sum(node -> node.counter("partition_reads_total"))).isEqualTo(reads);
     }
 
     private void recut(int shards) {

@@ -71,7 +71,8 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
-    private volatile boolean hasRemovedNodes; private HttpReader.@Nullable Form httpForm;
+    private volatile boolean hasRemovedNodes;
+    private HttpReader.@Nullable Form httpForm;
     private List<Address> httpServers = List.of();
 
     /** Makes the tables and the main feed. The caller keeps {@code local}, and closes it after this. */
@@ -232,7 +233,8 @@ public final class BraidTarget implements Target {
 
     @Override
     public void removeNodes(List<Integer> nodes) {
-        hasRemovedNodes = true; client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
+        hasRemovedNodes = true;
+        client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
         for (int node : nodes) {
             client.await(admin.remove(node));
             owned().apply(WorkloadEvent.Step.KILL, node);

@@ -1,6 +1,5 @@
 package braid.bench.cluster;
 
-import java.util.stream.Collectors;
 import braid.bench.system.Processes;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadEvent;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
         return running.isEmpty() ? servers() : running;
     }
 
-public String httpAddress(int node) {
+    public String httpAddress(int node) {
         return cluster.httpAddress(node);
     }
 

@@ -43,7 +43,8 @@ public final class ClientHistory {
     private @Nullable Loss loss;
     private boolean trimsByTable;
     private ShardMap shards = ShardMap.NONE;
-    private boolean hasMoves; private boolean settled;
+    private boolean hasMoves;
+    private boolean settled;
     private int trimmableAtSettling;
     private long moment;
     private long deliveries;
@@ -85,7 +86,9 @@ public final class ClientHistory {
     }
 
     /** Returns whether any shard has ended in this run, also in a history that is lost. Only then is any rule relaxed for moves. */
-    public boolean hasMoves() { return hasMoves; }
+    public boolean hasMoves() {
+        return hasMoves;
+    }
 
     /** Says that all disks are being copied, and will later be put back. */
     public Loss expectRestore() {
@@ -243,8 +246,12 @@ public final class ClientHistory {
     /** Returns whether an ended shard may have lost changes of a slot between two stamps, which its successors have counted. */
     public boolean mayLackNumbers(long slot, long after, long before) {
         Loss known = loss;
-        return known != null && shards.ranges().stream().anyMatch(range ->
-            range.contains(slot) && range.until() >= after && range.until() < before && known.concerns(range.shard()));
+        return known != null
+                && shards.ranges().stream()
+                        .anyMatch(range -> range.contains(slot)
+                                && range.until() >= after
+                                && range.until() < before
+                                && known.concerns(range.shard()));
     }
 
     boolean mayBeInherited(Write write) {

@@ -59,7 +59,8 @@ public final class KafkaGroupLog {
     /** A consumer was led over these offsets. After moves, its {@link PartitionReading} checks that they are a gap. */
     public void onSkipped(int partition, long from, long to) {
         if (history.hasMoves() && history.loss() != null && from % SHIFT_STEP < to % SHIFT_STEP) {
-        positionsIn(partition).set((int) (from % SHIFT_STEP), (int) (to % SHIFT_STEP)); }
+            positionsIn(partition).set((int) (from % SHIFT_STEP), (int) (to % SHIFT_STEP));
+        }
     }
 
     public void onCommitted(int partition, long offset) {

@@ -108,9 +108,7 @@ public final class Loss {
     /** Returns whether a write may have been lost by a shard that had ended. Its successors then keep its number, and its value. */
     boolean mayBeInherited(Write write) {
         return write.lost
-                && write.possibleShards()
-                        .anyMatch(shard ->
-                                !history.shards().isOpen(shard) && concerns(shard));
+                && write.possibleShards().anyMatch(shard -> !history.shards().isOpen(shard) && concerns(shard));
     }
 
     boolean hasEndedBefore(long moment) {
@@ -140,9 +138,12 @@ public final class Loss {
         return shards.stream().anyMatch(shard -> answeredAtByShard.getOrDefault(shard, Write.NEVER) < moment);
     }
 
-    boolean concerns(int shard) { return isRestore() || keptByShard.containsKey(shard); }
+    boolean concerns(int shard) {
+        return isRestore() || keptByShard.containsKey(shard);
+    }
 
-boolean concerns(Write write) { return isRestore() || write.possibleShards().anyMatch(keptByShard::containsKey);
+    boolean concerns(Write write) {
+        return isRestore() || write.possibleShards().anyMatch(keptByShard::containsKey);
     }
 
     /** Returns whether a shard that had a write's partition before was recovered after it was sent. That begins an era, as any shard of a stream does. */

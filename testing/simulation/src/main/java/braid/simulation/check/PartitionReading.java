@@ -70,7 +70,7 @@ public final class PartitionReading {
 
     /** The consumer was due {@code due}, and got a record with this offset and this sequence number in its header. */
     public void onRecord(long due, long offset, Write write, long sequence) {
-long skipped = offset % SHIFT_STEP - due % SHIFT_STEP;
+        long skipped = offset % SHIFT_STEP - due % SHIFT_STEP;
         boolean crossesEra = history.loss() != null && offset - skipped - due >= LEAST_JUMP;
         boolean mayCrossGap = history.loss() != null && history.hasMoves() && skipped > 0;
         require((offset - skipped == due || crossesEra) && (skipped == 0 || mayCrossGap), "Offsets skip", this, offset);

@@ -8,7 +8,6 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
-import braid.model.ShardMap;
 import braid.model.View;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -261,9 +260,11 @@ public final class Reading {
                         .noneMatch(shards::get);
     }
 
-    private boolean hasEnded(int shard) { return history.hasMoves() && !history.shards().isOpen(shard); }
+    private boolean hasEnded(int shard) {
+        return history.hasMoves() && !history.shards().isOpen(shard);
+    }
 
-private static boolean isSpared(Origin cursor, Loss loss) {
+    private static boolean isSpared(Origin cursor, Loss loss) {
         return loss.spares(cursor.position.stamp(), cursor.givenAt) && (cursor.vouches || !loss.isRestore());
     }
 
@@ -273,18 +274,22 @@ private static boolean isSpared(Origin cursor, Loss loss) {
             return;
         }
         int next = 0;
-        Set<List<Integer>> begun = new HashSet<>(); Set<Long> partitionsBegun = new HashSet<>();
+        Set<List<Integer>> begun = new HashSet<>();
+        Set<Long> partitionsBegun = new HashSet<>();
         for (Write write : expected) {
             if (end.isBefore(write.position())) {
                 break;
             } else if (next < delivered.size() && delivered.get(next).equals(new Delivery(write, write.position()))) {
                 next++;
-                begun.add(history.trimmedTogetherWith(write)); partitionsBegun.add(write.partition);
+                begun.add(history.trimmedTogetherWith(write));
+                partitionsBegun.add(write.partition);
             } else {
                 require(
-                        isExcused(write) && !partitionsBegun.contains(write.partition)
-    // An ended shard also leaves out single partitions, whose later changes its successors have given up.
-    && (!begun.contains(history.trimmedTogetherWith(write)) || hasEnded(write.shard())),
+                        isExcused(write)
+                                && !partitionsBegun.contains(write.partition)
+                                // An ended shard also leaves out single partitions, whose later changes its successors
+                                // have given up.
+                                && (!begun.contains(history.trimmedTogetherWith(write)) || hasEnded(write.shard())),
                         "A change was skipped",
                         this,
                         write,

@@ -46,7 +46,8 @@ public final class WriterReports {
                                 "A writer was not told that its write was lost",
                                 earlier,
                                 write));
-            } if (write.lost) {
+            }
+            if (write.lost) {
                 lost.add(write);
             }
         }
