@@ -310,7 +310,8 @@ class LossesAcrossMovesTest extends Story {
         start(3, 1, 20, 1);
         BraidClient loser = cluster.client(cluster.newHost("loser"));
         List<SimDisk.Image> backup = List.of();
-        for (char step : steps.toCharArray()) {
+        for (int i = 0; i < steps.length(); i++) {
+char step = steps.charAt(i);
             switch (step) {
                 case 'w' -> put(loser, "key");
                 case 'm' -> moveTo(SAFE);
