@@ -37,7 +37,7 @@ public final class Subscriptions {
     private final Flows flows;
     private List<Catalog.Recovery> recoveries = List.of();
     private long history;
-    private boolean avoided;
+    
 
     public Subscriptions(
             NodeContext context,
@@ -75,7 +75,7 @@ public final class Subscriptions {
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);
-        catalog.onChange(this::sendReadersAwayIfSlow);
+        ReaderRelocation.start(context, this::readers);
     }
 
     private void onDeliver(Link link, Deliver deliver) {
@@ -160,16 +160,8 @@ public final class Subscriptions {
         flows.judge.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
     }
 
-    private void sendReadersAwayIfSlow() {
-        boolean before = avoided;
-        avoided = context.catalog().isAvoided(context.self());
-        if (avoided && !before) {
-            flows.subscribers().stream()
-                    .filter(subscriber -> subscriber.topic.relayed())
-                    .map(Subscriber::link)
-                    .distinct()
-                    .forEach(link -> link.send(new Relocate()));
-        }
+    private List<Link> readers() {
+        return flows.subscribers().stream().filter(subscriber -> subscriber.topic.relayed()).map(Subscriber::link).distinct().toList();
     }
 
     /** After a forced recovery every subscriber must come back and have its position checked. */

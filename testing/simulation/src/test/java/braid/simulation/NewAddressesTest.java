@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import java.util.List;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Moves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
@@ -39,6 +42,28 @@ class NewAddressesTest extends Story {
         assertThat(writer.isDone()).isTrue();
         assertThat(read(ReadOptions.feed("changes").from(Start.earliest()).untilNow()))
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderThatKnewOnlyTheFoundersGoesOnOnceAllAreRemoved(boolean withMoves) {
+        start(new SimCluster.Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(withMoves ? Moves.ON : Moves.OFF)), 30, 1);
+        SimReader reader = team().open();
+        save("before");
+        awaitCaughtUp(reader);
+        List<SimNode> founders = List.copyOf(cluster.nodes);
+        founders.forEach(founder -> cluster.addNode());
+        await(() -> node(0).node().context().catalog().members().size() == 6);
+
+        founders.forEach(founder -> world.await(cluster.operator.admin().drain(founder.id())));
+        await(() -> founders.stream().allMatch(founder -> founder.node().shards().all().isEmpty()));
+        pass(1);
+        founders.forEach(SimNode::destroy);
+
+        writer = new SimWriter(cluster);
+        save("after");
+        pass(5);
+        assertThat(reader.isCaughtUp()).isTrue();
     }
 
     private void moveAll(int last) {
