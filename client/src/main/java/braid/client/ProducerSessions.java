@@ -54,6 +54,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
     private long bytesSent;
+    private int namedTickMicros;
 
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend, IntConsumer doubtsShards) {
         this.nodes = nodes;
@@ -244,6 +245,13 @@ final class ProducerSessions implements EndedSessions.Successors {
         return bytes;
     }
 
+    /** Returns the tick that an answer has named since the last call, or 0. */
+    int takeNamedTick() {
+        int named = namedTickMicros;
+        namedTickMicros = 0;
+        return named;
+    }
+
     void close(BraidException why) {
         closed = true;
         all().forEach(session -> session.fail(why));
@@ -254,6 +262,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     }
 
     private void onWritten(Link from, Written written) {
+        namedTickMicros = written.tickMicros();
         if (written.acks().stream().anyMatch(ack -> ack.failure() == null)) {
             progress.onSaved(from);
         }
