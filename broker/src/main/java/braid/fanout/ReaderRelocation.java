@@ -69,7 +69,8 @@ final class ReaderRelocation {
         if (isDue) {
             known = now;
             for (Link link : readers.get()) {
-                context.loop().schedule(context.loop().random().nextLong(SPREAD_MICROS), () -> link.send(new Relocate()));
+                context.loop()
+                        .schedule(context.loop().random().nextLong(SPREAD_MICROS), () -> link.send(new Relocate()));
             }
         }
     }

@@ -24,7 +24,6 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.FindRecovery;
 import braid.protocol.ReadProtocol.FoundRecovery;
-import braid.protocol.ReadProtocol.Relocate;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,6 @@ public final class Subscriptions {
     private final Flows flows;
     private List<Catalog.Recovery> recoveries = List.of();
     private long history;
-    
 
     public Subscriptions(
             NodeContext context,
@@ -161,7 +159,11 @@ public final class Subscriptions {
     }
 
     private List<Link> readers() {
-        return flows.subscribers().stream().filter(subscriber -> subscriber.topic.relayed()).map(Subscriber::link).distinct().toList();
+        return flows.subscribers().stream()
+                .filter(subscriber -> subscriber.topic.relayed())
+                .map(Subscriber::link)
+                .distinct()
+                .toList();
     }
 
     /** After a forced recovery every subscriber must come back and have its position checked. */

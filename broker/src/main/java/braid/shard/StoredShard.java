@@ -58,9 +58,9 @@ public final class StoredShard {
             last = entry.stamp();
             Command command = Shard.commandOf(entry);
             if (Shard.hasChanges(command) && ShardSpan.hasEndedIn(registers)) {
-continue;
-}
-if (command instanceof Command.Begin begin && !ShardSpan.hasBegunIn(registers)) {
+                continue;
+            }
+            if (command instanceof Command.Begin begin && !ShardSpan.hasBegunIn(registers)) {
                 manifest = Manifest.inheriting(begin.ends());
                 live = new LiveLogs(manifest.lastPositions(), new Visits());
                 registers.apply(entry.stamp(), begin.puts());

@@ -82,7 +82,8 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
                 .mapToInt(change -> table.partitionOf(change.decode()))
                 .toArray();
         Owners owners = site.context.shardMap().now();
-List<Integer> shards = Arrays.stream(partitions).map(partition -> owners.shardOf(table, partition))
+        List<Integer> shards = Arrays.stream(partitions)
+                .map(partition -> owners.shardOf(table, partition))
                 .distinct()
                 .boxed()
                 .toList();
@@ -100,7 +101,9 @@ List<Integer> shards = Arrays.stream(partitions).map(partition -> owners.shardOf
     private CompletableFuture<Integer> send(
             Feed feed,
             List<ChangeInput> changes,
-            int[] partitions, Owners owners, WriterFound found,
+            int[] partitions,
+            Owners owners,
+            WriterFound found,
             Function<Part, CompletableFuture<?>> sender) {
         Bytes checkpointed =
                 found.checkpoint() == null ? Bytes.EMPTY : found.checkpoint().position();
@@ -160,7 +163,9 @@ List<Integer> shards = Arrays.stream(partitions).map(partition -> owners.shardOf
 
     /** An earlier copy of the request may have moved a mark. If the epoch or the shard has ended instead, the next attempt is told so. */
     private static Throwable retryableIfOvertaken(Throwable error) {
-        return Futures.isRefusal(error, ErrorCode.CONFLICT) || Futures.isRefusal(error, ErrorCode.WRITER_FORGOTTEN) || Futures.isRefusal(error, ErrorCode.MOVED)
+        return Futures.isRefusal(error, ErrorCode.CONFLICT)
+                        || Futures.isRefusal(error, ErrorCode.WRITER_FORGOTTEN)
+                        || Futures.isRefusal(error, ErrorCode.MOVED)
                 ? new BraidException(ErrorCode.BUSY, "Another request of this writer came first. Send this one again.")
                 : Futures.cause(error);
     }

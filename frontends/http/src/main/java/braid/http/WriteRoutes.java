@@ -199,7 +199,9 @@ final class WriteRoutes {
             List<ChangeInput> changes) {
         return lookUp(exchange, patienceMicros)
                 .thenComposeAsync(
-                        table -> new BodyWrite(site.context, table, changes, (part, index) -> sessions.save(errand, part)).save(),
+                        table -> new BodyWrite(
+                                        site.context, table, changes, (part, index) -> sessions.save(errand, part))
+                                .save(),
                         site.loop);
     }
 

@@ -311,7 +311,7 @@ class LossesAcrossMovesTest extends Story {
         BraidClient loser = cluster.client(cluster.newHost("loser"));
         List<SimDisk.Image> backup = List.of();
         for (int i = 0; i < steps.length(); i++) {
-char step = steps.charAt(i);
+            char step = steps.charAt(i);
             switch (step) {
                 case 'w' -> put(loser, "key");
                 case 'm' -> moveTo(SAFE);

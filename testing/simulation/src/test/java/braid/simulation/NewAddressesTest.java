@@ -1,12 +1,12 @@
 package braid.simulation;
 
-import java.util.List;
-import braid.config.NodeConfig.Policy;
-import braid.config.NodeConfig.Moves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
+import braid.config.NodeConfig.Moves;
+import braid.config.NodeConfig.Policy;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,7 +56,8 @@ class NewAddressesTest extends Story {
         await(() -> node(0).node().context().catalog().members().size() == 6);
 
         founders.forEach(founder -> world.await(cluster.operator.admin().drain(founder.id())));
-        await(() -> founders.stream().allMatch(founder -> founder.node().shards().all().isEmpty()));
+        await(() -> founders.stream()
+                .allMatch(founder -> founder.node().shards().all().isEmpty()));
         pass(1);
         founders.forEach(SimNode::destroy);
 
