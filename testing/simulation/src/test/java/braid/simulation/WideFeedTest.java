@@ -62,7 +62,7 @@ class WideFeedTest extends Story {
     }
 
     private void assertLocatesCheaply(Feed feed, int streams) {
-
+        feed.tables().forEach(table -> world.await(cluster.operator.admin().keepLatest(table.name())));
         for (Edge edge : Edge.values()) {
             long before = threads.getCurrentThreadAllocatedBytes();
             world.await(cluster.operator.call(
