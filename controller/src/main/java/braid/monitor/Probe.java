@@ -21,6 +21,7 @@ import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.ReplicaMetrics;
 import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.protocol.StatsProtocol.Counter;
 import braid.raft.Role;
 import braid.readiness.Activity;
@@ -73,7 +74,7 @@ final class Probe {
                 : freeBytes().thenCombine(context.peers().call(context.self(), new ListValueTroubles()), this::health);
     }
 
-    CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
+    CompletableFuture<Metrics> metrics(@Nullable Summary cluster, List<SourceStatus> sources) {
         return freeBytes().thenApply(free -> {
             List<Counter> counters = new ArrayList<>(context.counters().read());
             long busy = led().stream()
@@ -91,7 +92,8 @@ final class Probe {
                     context.counters().waits().catchUp(),
                     replicas().map(this::metricsOf).toList(),
                     cluster,
-                    context.counters().tenants().heaviest());
+                    context.counters().tenants().heaviest(),
+                    sources);
         });
     }
 
