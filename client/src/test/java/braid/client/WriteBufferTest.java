@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.model.Feed;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
+import braid.model.Limits;
 import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.List;
@@ -64,7 +65,8 @@ class WriteBufferTest {
     private void add(@Nullable Destination found, int valueBytes) {
         Bytes value = Bytes.of(new byte[valueBytes]);
         buffer.add(
-                PendingWrites.of(new FlushInterval.Share(), "t", found, shards, Bytes.utf8("key"), value, List.of()),
+                PendingWrites.of(
+                        new FlushInterval.Share(), "t", found, shards, Bytes.utf8("key"), value, List.of(), Limits.VALUE_BYTES),
                 false);
     }
 

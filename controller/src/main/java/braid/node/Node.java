@@ -39,6 +39,8 @@ import braid.shard.Fences;
 import braid.shard.PrefixCounts;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
+import braid.source.SourceEditor;
+import braid.source.SourceRuns;
 import braid.topic.Deliveries;
 import braid.topic.TopicService;
 import braid.upkeep.Upkeep;
@@ -57,6 +59,7 @@ public final class Node {
     private final Access access;
     private final Control control;
     private final Monitor monitor;
+    private final SourceRuns sources;
     private final IsolationCheck reach;
     private final Deliveries deliveries;
 
@@ -122,6 +125,8 @@ public final class Node {
         GroupRouter.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);
         access.manageWith(control.editor());
+        new SourceEditor(context, control.editor()).start();
+        sources = new SourceRuns(context);
         monitor = Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();
@@ -163,6 +168,10 @@ public final class Node {
 
     public Control control() {
         return control;
+    }
+
+    public SourceRuns sources() {
+        return sources;
     }
 
     public Monitor monitor() {

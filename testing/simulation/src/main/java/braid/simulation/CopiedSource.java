@@ -114,6 +114,7 @@ final class CopiedSource {
     }
 
     void stopGrowing() {
+        var unused = size();
         ending = true;
     }
 
