@@ -8,8 +8,8 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Header;
-import braid.model.ShardMap;
 import braid.model.Limits;
+import braid.model.ShardMap;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.Routes;
@@ -107,7 +107,8 @@ public final class Writer {
 
     /** Saves a put, or with a null value a delete. */
     public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        return add(PendingWrites.of(shares.get(), table, tables.get(table), sessions.shards(), key, value, headers, Limits.VALUE_BYTES));
+        return add(PendingWrites.of(
+                shares.get(), table, tables.get(table), sessions.shards(), key, value, headers, Limits.VALUE_BYTES));
     }
 
     /** Saves a change exactly as it was read, with all that a Kafka producer gave it. See {@link Scan#bytes()}. */
@@ -123,8 +124,15 @@ public final class Writer {
     }
 
     void writeAt(Bytes position, String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        PendingWrites write =
-                PendingWrites.of(shares.get(), table, tables.get(table), sessions.shards(), key, value, headers, Limits.NAMED_VALUE_BYTES);
+        PendingWrites write = PendingWrites.of(
+                shares.get(),
+                table,
+                tables.get(table),
+                sessions.shards(),
+                key,
+                value,
+                headers,
+                Limits.NAMED_VALUE_BYTES);
         write.position = position;
         var unused = add(write);
     }

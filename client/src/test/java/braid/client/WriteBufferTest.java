@@ -3,9 +3,9 @@ package braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
-import braid.model.Limits;
 import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.List;
@@ -66,7 +66,14 @@ class WriteBufferTest {
         Bytes value = Bytes.of(new byte[valueBytes]);
         buffer.add(
                 PendingWrites.of(
-                        new FlushInterval.Share(), "t", found, shards, Bytes.utf8("key"), value, List.of(), Limits.VALUE_BYTES),
+                        new FlushInterval.Share(),
+                        "t",
+                        found,
+                        shards,
+                        Bytes.utf8("key"),
+                        value,
+                        List.of(),
+                        Limits.VALUE_BYTES),
                 false);
     }
 
