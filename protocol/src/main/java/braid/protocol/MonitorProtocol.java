@@ -59,7 +59,9 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             int shardsWithoutLeader,
             int shardsShortOfACopy,
             boolean available,
-            @Nullable List<GroupLag> groups)
+            @Nullable List<GroupLag> groups,
+            int shardsOpen,
+            int movesUnderWay)
             implements Message {}
 
     /**

@@ -6,6 +6,7 @@ import braid.json.Json;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.model.StreamShares;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +24,7 @@ final class FeedAnswer {
 
     private final Exchange exchange;
     private final Feed feed;
+    private final ShardMap shards;
     private final StreamShares shares;
     private final MemoryBudget.Share held;
     private final StringWriter text = new StringWriter();
@@ -30,7 +32,8 @@ final class FeedAnswer {
     private int nextStream;
     private boolean scheduled;
 
-    FeedAnswer(Exchange exchange, Feed feed) throws IOException {
+    FeedAnswer(Exchange exchange, Feed feed, ShardMap shards) throws IOException {
+        this.shards = shards;
         this.exchange = exchange;
         this.feed = feed;
         this.shares = new StreamShares(feed);
@@ -58,7 +61,7 @@ final class FeedAnswer {
             return;
         }
         while (nextStream < feed.streams() && text.getBuffer().length() < PART_CHARS) {
-            json.writeObject(FeedView.StreamView.of(feed, nextStream++, shares));
+            json.writeObject(FeedView.StreamView.of(feed, nextStream++, shares, shards));
         }
         boolean last = nextStream == feed.streams();
         if (last) {

@@ -16,6 +16,7 @@ import braid.client.Start;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Table;
 import braid.model.TableRetention;
 import braid.testing.SimHost;
@@ -59,6 +60,7 @@ final class ShortLivedTables implements Readers {
     private final SimHost host;
     private final BraidClient client;
     private final TableRetention retention;
+    private final Feed mixed;
     private final ReusedTable drafts;
 private final boolean keepValues;
 private final Consumer<String> log;
@@ -93,6 +95,7 @@ private final Consumer<String> log;
         Admin keepingAll = cluster.plan.trims() ? admin.keeping(TableRetention.of(Duration.ofDays(1))) : admin;
         cluster.world.await(keepingAll.createTable("invoices", 6));
         this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
+<<<<<<< HEAD
         cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
 this.log = log;
 this.keepValues = random.nextBoolean();
@@ -100,6 +103,9 @@ log.accept("the short-lived tables keep " + (keepValues ? "latest values" : "cha
 for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
 cluster.world.await(admin.keepLatest(table));
 }
+=======
+        this.mixed = cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
+>>>>>>> next
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
@@ -226,7 +232,8 @@ cluster.await("a last snapshot of the mixed feed", () -> {
     }
 
     private List<String> leftovers() {
-        return IntStream.range(0, cluster.plan.shards())
+        return cluster.shardIds()
+                .skip(1)
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
                         .flatMap(node -> Stream.concat(passing.filesOn(node.host.disk(), "history." + shard + ".").stream(), node.host.disk().list("latest." + shard + "." + drafts.oldId() + ".").stream())
@@ -234,8 +241,16 @@ cluster.await("a last snapshot of the mixed feed", () -> {
                 .toList();
     }
 
+    private long slotOf(Change change) {
+        return mixed.tables().stream()
+                .filter(table -> table.name().equals(change.table()))
+                .findAny()
+                .orElseThrow()
+                .slotOf(change.partition());
+    }
+
     private final class MixedReader {
-        private final Map<String, Long> lastSequences = new HashMap<>();
+        private final Map<String, Change> lastChanges = new HashMap<>();
         private final Set<String> keys = new HashSet<>();
         private @Nullable Reader reader;
         private int sentBefore = Integer.MAX_VALUE;
@@ -294,10 +309,20 @@ List<String> lacking() {
         }
 
         private void take(Change change) {
+<<<<<<< HEAD
             Long before = lastSequences.put(change.table() + "/" + change.partition(), change.sequence());
             boolean followsOn = before == null
                     ? change.sequence() == 1 || (change.table().equals("clicks") && !isOfSnapshot)
                     : change.sequence() == before + 1;
+=======
+            Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
+            long before = last == null ? 0 : last.sequence();
+            boolean followsOn = change.sequence() == before + 1
+                    || (last == null && change.table().equals("clicks"))
+                    || (change.sequence() > before
+                            && cluster.history.mayLackNumbers(
+                                    slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
+>>>>>>> next
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(

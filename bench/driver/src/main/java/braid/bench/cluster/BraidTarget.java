@@ -71,6 +71,7 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private volatile boolean hasRemovedNodes;
     private HttpReader.@Nullable Form httpForm;
     private List<Address> httpServers = List.of();
 
@@ -232,6 +233,7 @@ public final class BraidTarget implements Target {
 
     @Override
     public void removeNodes(List<Integer> nodes) {
+        hasRemovedNodes = true;
         client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
         for (int node : nodes) {
             client.await(admin.remove(node));
@@ -272,7 +274,7 @@ public final class BraidTarget implements Target {
 
     private BraidClient connect(NettyLoop loop) {
         return BraidClient.builder()
-                .servers(access.servers)
+                .servers(local != null && hasRemovedNodes ? local.runningServers() : access.servers)
                 .token(access.token)
                 .timeout(PATIENCE)
                 .refuseWhenFull()

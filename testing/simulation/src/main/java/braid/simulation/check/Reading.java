@@ -8,7 +8,6 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
-import braid.model.ShardMap;
 import braid.model.View;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -257,8 +256,12 @@ public final class Reading {
     private boolean hasGivenAway(Feed feed, BitSet shards, Position position) {
         return !shards.isEmpty()
                 && view.existsIn(feed)
-                && view.partitionsAt(feed, ShardMap.founding(feed.shards()), position.stamp()).keySet().stream()
+                && view.partitionsAt(feed, history.shards(), position.stamp()).keySet().stream()
                         .noneMatch(shards::get);
+    }
+
+    private boolean hasEnded(int shard) {
+        return history.hasMoves() && !history.shards().isOpen(shard);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {
@@ -272,15 +275,21 @@ public final class Reading {
         }
         int next = 0;
         Set<List<Integer>> begun = new HashSet<>();
+        Set<Long> partitionsBegun = new HashSet<>();
         for (Write write : expected) {
             if (end.isBefore(write.position())) {
                 break;
             } else if (next < delivered.size() && delivered.get(next).equals(new Delivery(write, write.position()))) {
                 next++;
                 begun.add(history.trimmedTogetherWith(write));
+                partitionsBegun.add(write.partition);
             } else {
                 require(
-                        isExcused(write) && !begun.contains(history.trimmedTogetherWith(write)),
+                        isExcused(write)
+                                && !partitionsBegun.contains(write.partition)
+                                // An ended shard also leaves out single partitions, whose later changes its successors
+                                // have given up.
+                                && (!begun.contains(history.trimmedTogetherWith(write)) || hasEnded(write.shard())),
                         "A change was skipped",
                         this,
                         write,
