@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import braid.compaction.CompactionProtocol.ReadImportState;
+import braid.catalog.RangeMove;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -43,10 +45,13 @@ final class Compactor {
     /** A merge leaves this many windows of room for writes. */
     private static final int SPARE_WINDOWS = 64;
 
-    private static final long STALLED_MICROS = 60_000_000;
+    /** How often an ended shard asks whether it can give up its files. */
+private static final long ASK_SUCCESSORS_MICROS = 10_000_000;
+
+private static final long STALLED_MICROS = 60_000_000;
 
     /** All that can make work for a table that had none. */
-    private record Trigger(long term, long openStart, TableStamps trims, long rules) {}
+    private record Trigger(long term, long openStart, TableStamps trims, long rules, long period) {}
 
     private record Job(TableValues values, Lane lane) {}
 
@@ -55,6 +60,7 @@ final class Compactor {
     private final NodeContext context;
     private final Shards shards;
     private final ValueFolder folder;
+private final ValueHandover handover;
 
     private final Rewriter rewriter;
 
@@ -72,7 +78,9 @@ final class Compactor {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
-        this.rewriter = new Rewriter(context, folder);
+        this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
+this.rewriter = new Rewriter(context, folder, handover);
+shards.serve(ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
         context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
 
@@ -125,14 +133,14 @@ final class Compactor {
         return shard.id() != Catalog.SHARD
                 && shards.get(shard.id()) == shard
                 && shard.replica().isLeader()
-                && !shard.isHeld();
+                && !shard.isHeld() && shard.span().isSettled() && context.catalog().shardMap().range(shard.id()) != null;
     }
 
     private void lookForWork(Shard shard) {
         Manifest history = shard.logs().history().latest();
         RetentionRules rules = context.catalog().rules();
         Trigger now = new Trigger(
-                shard.replica().term(), history.openStart(), history.trims(), rules == null ? 0 : rules.digest());
+                shard.replica().term(), history.openStart(), history.trims(), rules == null ? 0 : rules.digest(), shard.span().hasEnded() && TableValues.remainIn(shard) ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS : 0);
         if (!now.equals(seen.put(shard, now))) {
             Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(context.catalog()).stream())
                     .forEach(table -> due.add(new TableValues(shard, table)));
@@ -152,11 +160,14 @@ final class Compactor {
             start(values, Lane.FLUSH, () -> values.shard().update(values.toRemoveAll()));
             return;
         }
-        if (values.areKept(context.catalog())
+        RangeMove move = values.shard().span().endedFor();
+if (values.areKept(context.catalog())
                 && !values.reach(values.shard().logs().history().latest().openStart())) {
             var unused = flush(values);
-        } else {
-            releaseIfAbandoned(values, Lane.FLUSH);
+        } else if (move != null && values.remain() && values.claimOf(Lane.FLUSH) == Stamps.NONE) {
+Futures.whenDone(context.loop(), handover.releaseIfDue(values, move), released -> {}, refusal -> {});
+} else {
+releaseIfAbandoned(values, Lane.FLUSH);
         }
         for (Lane lane : List.of(Lane.MERGE, Lane.SECOND_MERGE)) {
             if (!toMerge(values, lane, values.files()).isEmpty()) {

@@ -14,7 +14,6 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
 import braid.shard.LossJudge;
@@ -113,7 +112,7 @@ final class ListingFallback {
                 .map(NotedListing::listing)
                 .filter(earlier -> earlier.discarded() == lost.discarded())
                 .max(Comparator.comparingLong(Listing::through))
-                .or(() -> trimmed == Stamps.NONE
+                .or(() -> trimmed <= values.inheritedThrough()
                         ? Optional.empty()
                         : Optional.of(new Listing(
                                 lost.files().stream()

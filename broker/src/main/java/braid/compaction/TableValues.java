@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.ShardRange;
 import braid.history.StoredFile;
 import braid.model.TableStamps;
 import java.util.OptionalLong;
@@ -62,7 +63,12 @@ public record TableValues(Shard shard, int table) {
             long through,
             long discarded,
             @Nullable Gap gap) {
-        Listing with(Gap newer) {
+        /** Returns whether this is what an ended shard lists once its successors have taken over. It never compacts the table again. */
+boolean isReleased() {
+return through == Long.MAX_VALUE;
+}
+
+Listing with(Gap newer) {
             return new Listing(files, through, discarded, newer);
         }
 
@@ -164,7 +170,26 @@ public record TableValues(Shard shard, int table) {
                 .filter(values -> values.areKept(catalog) && !values.reach(through.of(values.table)));
     }
 
-    String nameIn(Catalog catalog) {
+    /** Returns whether an ended shard has values or snapshots that it has yet to give up. */
+static boolean remainIn(Shard shard) {
+return tablesIn(shard).stream().anyMatch(table -> new TableValues(shard, table).remain());
+}
+
+boolean remain() {
+return (listing() != null && !isReleased()) || !points().equals(SnapshotPoints.NONE);
+}
+
+boolean isReleased() {
+Listing listing = listing();
+return listing != null && listing.isReleased();
+}
+
+/** Returns the stamp up to which the shard's partitions had their changes in other shards, or 0. */
+long inheritedThrough() {
+return shard.span().predecessors().stream().mapToLong(ShardRange::until).reduce(Stamps.NONE, Math::max);
+}
+
+String nameIn(Catalog catalog) {
         Table known = catalog.table(table);
         return known == null ? "number " + table : known.name();
     }
@@ -274,7 +299,17 @@ public record TableValues(Shard shard, int table) {
         return new Registers.Put(keyOf("files"), versionOf("files"), Records.encode(Listing.class, listing));
     }
 
-    Registers.Put toUnlist() {
+    /** Gives up the files and snapshots of an ended shard. */
+List<Registers.Put> toPassOn(long discarded) {
+return List.of(
+toSet(new Listing(List.of(), Long.MAX_VALUE, discarded, null)),
+toSet(SnapshotPoints.NONE),
+toRelease(Lane.FLUSH, Registers.Put.ANY),
+toRelease(Lane.MERGE, Registers.Put.ANY),
+toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
+}
+
+Registers.Put toUnlist() {
         return new Registers.Put(keyOf("files"), versionOf("files"), null);
     }
 

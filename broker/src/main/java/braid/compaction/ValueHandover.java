@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,7 +10,6 @@ import braid.catalog.RangeMove;
 import braid.catalog.RetentionRules;
 import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ImportState;
-import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadImportState;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
@@ -57,13 +57,7 @@ final class ValueHandover {
         this.leaders = leaders;
     }
 
-    /** Returns the stamp up to which a shard's partitions had their changes in other shards, or 0. */
-    static long inheritedThrough(Shard shard) {
-        return shard.span().predecessors().stream()
-                .mapToLong(ShardRange::until)
-                .max()
-                .orElse(Stamps.NONE);
-    }
+
 
     /** Answers an ended shard's question. */
     static CompletableFuture<ImportState> stateOf(TableValues values) {
@@ -72,57 +66,39 @@ final class ValueHandover {
         boolean isDone = !shard.span().predecessors().isEmpty()
                 && (listing != null || shard.logs().lastStampOf(values.table()) == 0);
         // A trim of files that have only other tables' changes says nothing of this table's retention.
-        return shard.logs()
-                .earliest(values.partitions())
-                .thenApply(lastTrimmed -> new ImportState(
-                        isDone,
-                        lastTrimmed > inheritedThrough(shard) || (listing != null && listing.isReleased()),
-                        shard.logs().lastStampOf(values.table()) > lastTrimmed));
-    }
+        return values.lastTrimmed()
+                .thenApply(lastTrimmed -> new ImportState(isDone, lastTrimmed > values.inheritedThrough() || values.isReleased()));
+}
 
     /**
-     * Hands over, in order, the rows that a successor inherits, and returns the rest of its legacy. Fails with {@code CURSOR_EXPIRED}
+     * Hands over, in order, the rows that a successor inherits, and returns the gap that it inherits with them. Fails with {@code CURSOR_EXPIRED}
      * if the ended shards were retired before the table kept its values.
      */
-    CompletableFuture<Legacy> fetch(TableValues values, Function<List<Piece>, CompletableFuture<?>> use) {
+    CompletableFuture<Optional<Gap>> fetch(TableValues values, Function<List<Piece>, CompletableFuture<?>> use) {
         return catalog.refresh().thenCompose(fresh -> {
             ArrayDeque<Share> left = sharesOf(values);
             long discarded = Keeping.of(catalog, values.table()).discarded();
-            boolean isOfLog = values.compaction(catalog) != null;
-            List<Legacy> legacies = new ArrayList<>();
+            
+            List<Gap> gaps = new ArrayList<>();
             return Steps.repeat(loop, left, ArrayDeque::isEmpty, same -> {
                         Share share = left.remove();
                         return leaders.call(new ExportValues(
-                                        share.shard, discarded, share.after, share.endPartition, isOfLog))
+                                        share.shard, discarded, share.after, share.endPartition))
                                 .thenCompose(exported -> {
-                                    Position reached = exported.reached();
+                                    Position reached = exported.rows().reached();
                                     if (reached != null) {
                                         left.addFirst(new Share(share.shard, reached, share.endPartition));
-                                    } else {
-                                        legacies.add(requireNonNull(exported.legacy()));
+                                    } else if (exported.gap() != null) {
+gaps.add(exported.gap());
                                     }
-                                    return use.apply(exported.pieces()).thenApply(used -> left);
+                                    return use.apply(exported.rows().pieces()).thenApply(used -> left);
                                 });
                     })
-                    .thenApply(all -> together(legacies));
+                    .thenApply(all -> gaps.stream().reduce(Gap::union));
         });
     }
 
-    private static Legacy together(List<Legacy> legacies) {
-        return new Legacy(
-                legacies.stream()
-                        .flatMap(each -> Stream.ofNullable(each.gap()))
-                        .reduce(Gap::union)
-                        .orElse(null),
-                legacies.stream()
-                        .flatMap(each -> each.expired().stream())
-                        .distinct()
-                        .toList(),
-                legacies.stream()
-                        .map(Legacy::ages)
-                        .reduce(ValueAges::commonWith)
-                        .orElse(ValueAges.NONE));
-    }
+
 
     /** Has an ended shard give up a table's files, if its successors have the values and no snapshot needs them here. */
     CompletableFuture<Boolean> releaseIfDue(TableValues values, RangeMove move) {
@@ -130,17 +106,14 @@ final class ValueHandover {
                         .map(successor -> leaders.call(new ReadImportState(successor.shard(), values.table())))
                         .toList())
                 .thenCompose(states -> {
-                    Listing listing = values.listing();
-                    long trimmed = values.trimmedThrough();
-                    boolean isPastRetention = states.stream().anyMatch(ImportState::hasTrimmedSince)
-                            || hasEndedARetentionAgo(values)
-                            || (values.shard().logs().lastStampOf(values.table()) > inheritedThrough(values.shard())
-                                    && trimmed >= values.shard().logs().lastStampOf(values.table())
-                                    && values.points().from(trimmed).equals(SnapshotPoints.NONE));
-                    return listing != null && isPastRetention && states.stream().allMatch(ImportState::isDone)
-                            ? values.shard().update(values.toPassOn(listing)).thenApply(stamp -> true)
-                            : completedFuture(false);
-                });
+                    long last = values.shard().logs().lastStampOf(values.table());
+boolean isPastRetention = states.stream().anyMatch(ImportState::hasTrimmedSince)
+|| hasEndedARetentionAgo(values)
+|| (last > values.inheritedThrough() && values.trimmedThrough() >= last && values.points().from(last).equals(SnapshotPoints.NONE));
+return isPastRetention && states.stream().allMatch(ImportState::isDone)
+? values.shard().update(values.toPassOn(Keeping.of(catalog, values.table()).discarded())).thenApply(stamp -> true)
+: completedFuture(false);
+});
     }
 
     /** An idle table has no trim that would show it. */
@@ -163,7 +136,7 @@ final class ValueHandover {
                 throw new BraidException(ErrorCode.CURSOR_EXPIRED, "Shard " + ended.shard() + " has been retired.");
             }
             if (ended.overlaps(own.from(), own.to())) {
-                long[] bounds = table.partitionsEverIn(
+                long[] bounds = table.partitionsIn(
                                 Math.max(own.from(), ended.from()), Math.min(own.to(), ended.to()))
                         .bounds();
                 for (int i = 0; i < bounds.length; i += 2) {

@@ -102,6 +102,11 @@ final class ValueReconciler implements Shards.Observer {
     }
 
     @Override
+public boolean hasRemains(Shard shard) {
+return TableValues.remainIn(shard);
+}
+
+@Override
     public boolean hasDamage(Shard shard) {
         return lackingSince.entrySet().stream()
                 .filter(lack -> lack.getKey().shard() == shard.id())

@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.shard.MoveProtocol.ReadCursorEpoch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,7 +18,6 @@ import braid.model.Position;
 import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
-import braid.shard.ShardProtocol.ReadEpoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -120,8 +120,8 @@ final class SnapshotSource implements PageSource {
                 ranges.add(new Range(shard, bounds[i], bounds[i + 1]));
             }
             asked.add(context.leaders()
-                    .call(new ReadEpoch(shard, point, point))
-                    .thenAccept(epoch -> epochs.put(shard, epoch.id())));
+                    .call(new ReadCursorEpoch(shard, point, point))
+                    .thenAccept(epoch -> epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
         });
         ranges.stream()
                 .filter(range -> position.isBefore(point, range.end, 0))

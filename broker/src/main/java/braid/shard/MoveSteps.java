@@ -203,9 +203,9 @@ public final class MoveSteps {
                         shard.closedStamp()));
     }
 
-    private static Remains remainsOf(Shard shard) {
+    private Remains remainsOf(Shard shard) {
         return new Remains(!shard.span().hasEnded()
-                || shard.logs().retainedTables(PartitionSet.ALL).findAny().isPresent());
+                || shard.logs().retainedTables(PartitionSet.ALL).findAny().isPresent() || shards.hasRemains(shard));
     }
 
     private void repair(Shard shard) {

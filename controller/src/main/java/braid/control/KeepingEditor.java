@@ -2,7 +2,6 @@ package braid.control;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
-import braid.catalog.ShardNumbers;
 import braid.link.Dispatcher;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -43,11 +42,6 @@ final class KeepingEditor {
         if (own == null || !own.isTable()) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "There is no table named '" + request.table() + "'. See 'braid table list'.");
-        }
-        if (request.latest() && catalog.get(ShardNumbers.KIND, "") != null) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "A cluster whose shards have split, merged or moved cannot keep latest values.");
         }
         Keeping before = Keeping.of(catalog, own.id());
         long ticket = request.ticket();

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.RangeMove.Successor;
 import braid.catalog.Schema;
@@ -106,10 +105,7 @@ public final class RangeMover {
         editor.whileLeading(SWEEP_MICROS, this::findUnusedNumbers);
     }
 
-    /** A successor does not take up the latest values of tables. */
-    static boolean isPossible(Catalog catalog) {
-        return Keeping.tablesIn(catalog).isEmpty();
-    }
+
 
     boolean isMoving() {
         return !catalog.all(RangeMove.UNDER_WAY, "").isEmpty();
@@ -172,9 +168,6 @@ public final class RangeMover {
     }
 
     RangeMove plan(Draft draft, List<Integer> ending, List<Successor> wanted, String reason, long ticket) {
-        if (!isPossible(catalog)) {
-            throw new BraidException(ErrorCode.CONFLICT, "No shard can move while a table keeps its latest values.");
-        }
         ShardNumbers numbers = ShardNumbers.of(catalog);
         needsNumbers = numbers.history() != catalog.history();
         if (needsNumbers) {

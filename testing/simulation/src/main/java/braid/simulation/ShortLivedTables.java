@@ -95,17 +95,13 @@ private final Consumer<String> log;
         Admin keepingAll = cluster.plan.trims() ? admin.keeping(TableRetention.of(Duration.ofDays(1))) : admin;
         cluster.world.await(keepingAll.createTable("invoices", 6));
         this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
-<<<<<<< HEAD
-        cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
+        this.mixed = cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
 this.log = log;
 this.keepValues = random.nextBoolean();
 log.accept("the short-lived tables keep " + (keepValues ? "latest values" : "changes"));
 for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
 cluster.world.await(admin.keepLatest(table));
 }
-=======
-        this.mixed = cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
->>>>>>> next
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
@@ -309,20 +305,13 @@ List<String> lacking() {
         }
 
         private void take(Change change) {
-<<<<<<< HEAD
-            Long before = lastSequences.put(change.table() + "/" + change.partition(), change.sequence());
-            boolean followsOn = before == null
-                    ? change.sequence() == 1 || (change.table().equals("clicks") && !isOfSnapshot)
-                    : change.sequence() == before + 1;
-=======
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
             long before = last == null ? 0 : last.sequence();
             boolean followsOn = change.sequence() == before + 1
-                    || (last == null && change.table().equals("clicks"))
+                    || (last == null && change.table().equals("clicks") && !isOfSnapshot)
                     || (change.sequence() > before
                             && cluster.history.mayLackNumbers(
-                                    slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
->>>>>>> next
+                                    slotOf(change), last == null || last.isInSnapshot() ? 0 : last.stamp(), change.stamp()));
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(

@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.shard.MoveProtocol;
+import braid.model.Table;
+import braid.catalog.RangeMove;
 import braid.model.Limits;
 import braid.wire.Bytes;
 import braid.client.NamedWriter;
@@ -273,6 +276,94 @@ final class LatestValuesTest extends Story {
     }
 
     @Test
+    void theValuesFollowASplitAndAMergeAndTheEndedShardsAreRetired() {
+        startKeeping(5);
+        changeKeys(500);
+        pass(PAST_RETENTION);
+        List<Change> rows = read(fromSnapshot());
+        long slots = Table.SLOTS_PER_SHARD;
+
+        moveRanges(
+                List.of(0),
+                new RangeMove.Successor(0, slots / 3, List.of(2, 3, 4)),
+                new RangeMove.Successor(slots / 3, slots, List.of(0, 1, 4)));
+        moveRanges(List.of(3, 1), new RangeMove.Successor(slots / 3, 2 * slots, List.of(1, 2, 3)));
+
+        assertThat(read(ReadOptions.feed("changes")
+                        .from(Start.after(rows.get(0).cursor()))
+                        .untilNow()))
+                .isEqualTo(rows.subList(1, rows.size()));
+        changeKeys(100);
+        assertThat(snapshot()).isEqualTo(source);
+        pass(PAST_RETENTION + 12);
+        assertThat(cluster.nodes)
+                .flatMap(LatestValuesTest::filesOn)
+                .map(name -> requireNonNull(ValueFile.Name.parse(name)).shard())
+                .containsOnly(2, 4);
+        pass(800);
+        assertThat(node(0).node().context().catalog().shardMap().ranges()).hasSize(2);
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
+    void aSnapshotOutlastsAShardThatEndedWithoutAChange() {
+        start(3, 1, 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        changeKeys(100);
+        List<Change> rows = read(fromSnapshot());
+
+        for (int shard = 0; shard < 2; shard++) {
+            moveRanges(List.of(shard), new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2)));
+        }
+        pass(40);
+
+        assertThat(read(ReadOptions.feed("changes")
+                        .from(Start.after(rows.get(0).cursor()))
+                        .untilNow()))
+                .isEqualTo(rows.subList(1, rows.size()));
+    }
+
+    @Test
+    void aTableCanBeginToKeepValuesAfterItsPartitionsHaveMoved() {
+        start(plan(3), 16, 2);
+        changeKeys(300);
+        moveRanges(List.of(0, 1), new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2)));
+        changeKeys(100);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        pass(2 * PAST_RETENTION);
+
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+@Test
+void aSnapshotThatARestoreHasLostIsUnsafeAlsoBetweenTheEndsOfMergedShards() {
+startKeeping(3);
+changeKeys(200);
+network.intercept((from, to, envelope, wire) -> {
+if (!(envelope.message() instanceof MoveProtocol.EndShard end && end.shard() == 1)) {
+wire.accept(envelope, 0);
+}
+});
+RangeMoves.start(cluster, List.of(0, 1), List.of(new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
+await(() -> SimCluster.shardOn(leaderOf(0), 0).span().hasEndedInLog());
+pass(1);
+var copies = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+await(() -> RangeMoves.areDone(cluster));
+Cursor start;
+try (Reader reader = world.await(cluster.operator.openReader(
+ReadOptions.feed("orders").partition(0).from(Start.snapshot())))) {
+start = reader.start().get(0);
+}
+
+restore(copies, Duration.ZERO);
+await(() -> RangeMoves.areDone(cluster));
+
+assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("orders").partition(0).from(Start.after(start)).untilNow()));
+assertThat(snapshot()).isEqualTo(source);
+}
+
+@Test
     void aShardWhoseNewFilesAreLostGoesOnFromAReplicasEarlierOnes() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(100)), SMALL), 16, 1);
         world.await(cluster.operator.admin().keepLatest("orders"));
@@ -503,7 +594,12 @@ cluster.nodes.forEach(node -> node.host.disk().fill(0));
         }
     }
 
-    private List<Ailment> ailments() {
+    private void moveRanges(List<Integer> ending, RangeMove.Successor... successors) {
+RangeMoves.start(cluster, ending, List.of(successors));
+await(() -> RangeMoves.areDone(cluster));
+}
+
+private List<Ailment> ailments() {
         return world.await(cluster.operator.call(new MonitorProtocol.Diagnose())).findings().stream()
                 .map(MonitorProtocol.Finding::ailment)
                 .toList();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,7 @@ public final class SnapshotReading {
         for (Write last : model.values()) {
             require(
                     last.value() == null
+                            || hasInheritedSuccessor(last)
                             || position.isBefore(
                                     point, last.partition, last.position().sequence()),
                     "A snapshot lacks a key",
@@ -154,11 +156,33 @@ public final class SnapshotReading {
         }
     }
 
+    /** An ended shard may lose a write after it has passed the value on. No other write then has its sequence number. */
+    private boolean isInherited(Write lost, long sequence, Feed feed) {
+        return history.mayBeInherited(lost) && sequencesBeside(lost, feed).noneMatch(other -> other == sequence);
+    }
+
+    /** Returns whether such a write may have replaced a value. If that was a put, its row comes later. */
+    private boolean hasInheritedSuccessor(Write last) {
+        return history.writes().stream()
+                .anyMatch(write -> history.mayBeInherited(write)
+                        && Key.of(write).equals(Key.of(last))
+                        && write.acknowledgedAt > last.sentAt
+                        && (write.value() == null || !isComplete()));
+    }
+
+    private LongStream sequencesBeside(Write lost, Feed feed) {
+        return history.savedIn(feed, View.of(feed, View.WHOLE_FEED)).stream()
+                .filter(write -> write.partition == lost.partition)
+                .mapToLong(write -> write.position().sequence());
+    }
+
     private void verifyRow(Position at, Write row, @Nullable Write last, Feed feed) {
         long sequence = last == null ? 0 : last.position().sequence();
         boolean isLatest = row.position != null
                 ? row.equals(last) && at.sequence() == sequence
-                : !row.lost && at.sequence() > sequence && ClientHistory.isInPartitions(row, point, feed, view);
+                : (!row.lost || isInherited(row, at.sequence(), feed))
+                        && at.sequence() > sequence
+                        && ClientHistory.isInPartitions(row, point, feed, view);
         require(
                 isLatest && at.partition() == row.partition,
                 "A snapshot's row is not its key's latest value",
