@@ -106,6 +106,11 @@ final class Flow implements PageSource.Sink {
         return answeredAt < moment;
     }
 
+    /** Returns where its merger invites readers to, or nothing. See {@link Shortcuts}. */
+    List<String> shortcut() {
+        return source instanceof Upstream upstream ? upstream.shortcut() : List.of();
+    }
+
     boolean hasSubscribers() {
         return !subscribers.isEmpty();
     }
@@ -248,6 +253,9 @@ final class Flow implements PageSource.Sink {
         } else {
             ring.confirm(page);
             source.release(page.weight());
+        }
+        if (page.changes() > 0 && source instanceof Upstream upstream) {
+            upstream.report(subscribers.size());
         }
         flows.onPage(this, page);
     }

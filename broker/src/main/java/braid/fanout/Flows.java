@@ -49,6 +49,7 @@ final class Flows {
     }
 
     final PageDispatcher dispatcher;
+    final Shortcuts shortcuts;
     final LossJudge judge;
     final OpeningPacer openings;
 
@@ -75,6 +76,7 @@ final class Flows {
         this.context = context;
         this.sources = sources;
         this.dispatcher = new PageDispatcher(context);
+        this.shortcuts = new Shortcuts(context);
         this.judge = new LossJudge(
                 context.catalog(), context.leaders(), context.counters().rollbackSigns()::add);
         context.loop().every(SWEEP_MICROS, this::sweep);

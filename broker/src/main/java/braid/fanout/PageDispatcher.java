@@ -2,7 +2,6 @@ package braid.fanout;
 
 import braid.link.Gather;
 import braid.link.Link;
-import braid.link.LinkProtocol;
 import braid.model.Dates;
 import braid.model.Page;
 import braid.model.TraceMark.Point;
@@ -22,16 +21,12 @@ final class PageDispatcher {
     /** So many bytes cost more than a message, and their source may be waiting for them to be taken. */
     private static final int LARGE_BYTES = 64 << 10;
 
-    /** With so many, the socket writes of a round's further messages take longer than the wait for its other streams. */
-    private static final int LINKS_WORTH_WAITING = 8;
-
     private final NodeContext context;
     private final Gather gather;
     private final Set<Flow> due = new LinkedHashSet<>();
     private final Map<Link, PageBatch> batches = new HashMap<>();
     private final List<PageBatch> unsent = new ArrayList<>();
     private PageBatch.Content empty = new PageBatch.Content();
-    private int clientLinks;
     private long deliveredChanges;
     private long deliveredBytes;
 
@@ -47,19 +42,14 @@ final class PageDispatcher {
 
     PageBatch batchOf(Link link) {
         return batches.computeIfAbsent(link, key -> {
-            int clients = link.node() == LinkProtocol.CLIENT ? 1 : 0;
-            clientLinks += clients;
-            link.onClosed(reason -> {
-                clientLinks -= clients;
-                batches.remove(link);
-            });
+            link.onClosed(reason -> batches.remove(link));
             return new PageBatch(link);
         });
     }
 
     /**
      * Sends a flow's new page. A relay first takes in all that has arrived with it, so that a worker's streams share a message.
-     * Only one with many readers also waits for the rest of the round.
+     * If there are too many readers for {@link Shortcuts}, it also waits for the rest of the round, or it would write to each once for every leader.
      */
     void onPage(Flow flow, Page page, boolean trailing) {
         if (flow.topic.relayed() && !trailing) {
@@ -70,7 +60,7 @@ final class PageDispatcher {
             return;
         }
         due.add(flow);
-        if (clientLinks >= LINKS_WORTH_WAITING && page.changes() > 0) { // Empty pages keep to no round.
+        if (flow.shortcut().isEmpty() && page.changes() > 0) { // Empty pages keep to no round.
             gather.heard(flow);
         } else if (!gather.isPending()) {
             gather.flushSoon();

@@ -11,7 +11,9 @@ import braid.model.Page;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.peer.OutgoingSubscription;
+import braid.protocol.ReadProtocol.Shortcut;
 import braid.protocol.ReadProtocol.Subscribe;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,10 @@ final class Subscriber extends OutgoingSubscription {
     /** The question that is out to the leaders, if the flow's pages could not tell. */
     private @Nullable CompletableFuture<Void> asking;
 
+    /** How many readers it has, if it is a relay. */
+    private int audience;
+
+    private List<String> toldShortcut = List.of();
     private boolean admitted;
     private boolean answered;
 
@@ -64,6 +70,13 @@ final class Subscriber extends OutgoingSubscription {
     void admit() {
         admitted = true;
         pump();
+    }
+
+    void onAudience(int readers) {
+        if (!topic.relayed()) {
+            flows.shortcuts.add(readers - audience);
+            audience = readers;
+        }
     }
 
     /** Returns whether it could be sent a page now. */
@@ -112,6 +125,9 @@ final class Subscriber extends OutgoingSubscription {
             confirm(from); // A relay checks its own subscribers' cursors against this.
         }
         for (Page page = from.ring.after(position); page != null && canSend(); page = from.ring.after(position)) {
+            if (page.changes() > 0) {
+                tellOfShortcut(from);
+            }
             deliver(page);
         }
         if (!answered) {
@@ -141,6 +157,7 @@ final class Subscriber extends OutgoingSubscription {
 
     @Override
     protected void onClosed() {
+        onAudience(0);
         moveTo(null);
         flows.forget(this);
     }
@@ -173,6 +190,19 @@ final class Subscriber extends OutgoingSubscription {
             checked = true;
             pump();
         }
+    }
+
+    private void tellOfShortcut(Flow from) {
+        List<String> shortcut = toldShortcut;
+        if (topic.relayed()) {
+            shortcut = from.shortcut();
+        } else if (flows.shortcuts.isOpen() == toldShortcut.isEmpty()) {
+            shortcut = flows.shortcuts.isOpen() ? flows.shortcuts.addressesFor(topic.view()) : List.of();
+        }
+        if (!shortcut.equals(toldShortcut)) {
+            link().send(new Shortcut(id(), shortcut));
+        }
+        toldShortcut = shortcut;
     }
 
     private void confirm(Flow from) {

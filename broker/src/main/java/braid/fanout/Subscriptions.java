@@ -18,6 +18,7 @@ import braid.model.View;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
+import braid.protocol.ReadProtocol.Audience;
 import braid.protocol.ReadProtocol.CheckCursor;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
@@ -25,6 +26,7 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.FindRecovery;
 import braid.protocol.ReadProtocol.FoundRecovery;
 import braid.protocol.ReadProtocol.Relocate;
+import braid.protocol.ReadProtocol.Shortcut;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,17 @@ public final class Subscriptions {
         dispatcher.serve(CheckCursor.class, (link, request) -> check(request));
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(Deliver.class, this::onDeliver);
+        dispatcher.on(
+                Shortcut.class,
+                (link, shortcut) -> incomingSubscriptions.with(
+                        link, shortcut.id(), Upstream.class, up -> up.onShortcut(shortcut.addresses())));
+        dispatcher.on(
+                Audience.class,
+                (link, audience) -> outgoingSubscriptions.with(link, audience.id(), outgoing -> {
+                    if (outgoing instanceof Subscriber relay) {
+                        relay.onAudience(audience.readers());
+                    }
+                }));
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);

@@ -9,6 +9,7 @@ import braid.model.View;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
+import braid.protocol.ReadProtocol.Audience;
 import braid.protocol.ReadProtocol.Subscribe;
 import braid.wire.Message;
 import java.util.List;
@@ -19,6 +20,8 @@ final class Upstream extends IncomingSubscription implements PageSource {
     private final Sink sink;
     private Position position;
     private Lineage lineage;
+    private int reportedReaders;
+    private List<String> shortcut = List.of();
 
     Upstream(
             IncomingSubscriptions incomingSubscriptions,
@@ -39,6 +42,27 @@ final class Upstream extends IncomingSubscription implements PageSource {
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
         sink.onPage(page);
+    }
+
+    void onShortcut(List<String> addresses) {
+        shortcut = addresses;
+    }
+
+    List<String> shortcut() {
+        return shortcut;
+    }
+
+    void report(int readers) {
+        if (readers != reportedReaders) {
+            reportedReaders = readers;
+            send(new Audience(id(), readers));
+        }
+    }
+
+    @Override
+    protected void onAttached() {
+        reportedReaders = 0;
+        shortcut = List.of();
     }
 
     @Override

@@ -111,7 +111,8 @@ public final class OutgoingSubscriptions {
         return new OfLink(tenants.tokenOf(link), outgoingSubscriptions, blocked);
     }
 
-    private void with(Link link, int id, Consumer<OutgoingSubscription> action) {
+    /** Acts on the subscription that a message is for, unless it has ended. */
+    public void with(Link link, int id, Consumer<OutgoingSubscription> action) {
         OfLink ofLink = byLink.get(link);
         OutgoingSubscription outgoing = ofLink == null ? null : ofLink.outgoingSubscriptions.get(id);
         if (outgoing != null) {

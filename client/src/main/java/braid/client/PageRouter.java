@@ -8,6 +8,7 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Relocate;
+import braid.protocol.ReadProtocol.Shortcut;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,12 @@ final class PageRouter {
                 if (subscription != null) {
                     subscription.onPage(deliver.pages().get(i), dates);
                 }
+            }
+        });
+        nodes.dispatcher.on(Shortcut.class, (link, shortcut) -> {
+            Subscription subscription = byId.get(shortcut.id());
+            if (subscription != null) {
+                subscription.onShortcut(shortcut.addresses());
             }
         });
         nodes.dispatcher.on(Ended.class, (link, ended) -> {

@@ -14,6 +14,7 @@ import braid.protocol.ReadProtocol.Credit;
 import braid.protocol.ReadProtocol.Subscribe;
 import braid.protocol.ReadProtocol.Unsubscribe;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,15 @@ final class Subscription {
     private Lineage lineage;
     private @Nullable Route route;
     private @Nullable Link link;
+
+    /** Where the cluster or the caller has said to read. */
+    private List<String> assigned = List.of();
+
+    /** The nodes that the route prefers to those, and the ones that the present node names for that. */
+    private List<String> shortcut = List.of();
+
+    private List<String> offeredShortcut = List.of();
+    private boolean takesShortcuts;
     private int id;
     /** What the node may still send. */
     private int credit;
@@ -60,22 +70,26 @@ final class Subscription {
 
     @Nullable
     String firstChoice() {
-        return route == null ? null : route.firstChoice();
+        return assigned.isEmpty() ? null : assigned.get(0);
     }
 
     /** Says where the stream is best read. The first call starts the subscription. */
     void follow(List<String> addresses, boolean pinned) {
+        assigned = addresses;
         if (route != null) {
-            route.prefer(addresses);
+            route.prefer(preferred());
             return;
         }
         Nodes nodes = switchboard.nodes;
+        takesShortcuts = !pinned && nodes.zone.isEmpty();
         route = pinned ? Route.pinned(nodes, addresses) : Route.preferring(nodes, addresses);
         subscribe();
     }
 
     /** Goes to other nodes at once. */
     void relocate(List<String> addresses) {
+        assigned = addresses;
+        shortcut = List.of();
         route = Route.preferring(switchboard.nodes, addresses);
         if (link != null) {
             unsubscribe();
@@ -105,7 +119,15 @@ final class Subscription {
         }
     }
 
+    void onShortcut(List<String> addresses) {
+        offeredShortcut = takesShortcuts ? addresses : List.of();
+    }
+
     void onPage(Page page, Dates dates) {
+        if (page.changes() > 0 && route != null && !shortcut.equals(offeredShortcut)) {
+            shortcut = offeredShortcut;
+            route.prefer(preferred()); // A later review goes there, once that node answers.
+        }
         intake.scan.setDates(dates);
         credit -= page.weight();
         intake.obstacles.remove(this);
@@ -165,6 +187,10 @@ final class Subscription {
         unsubscribe();
     }
 
+    private List<String> preferred() {
+        return Stream.concat(shortcut.stream(), assigned.stream()).distinct().toList();
+    }
+
     private void deliver(Page page) {
         Position before = position;
         boolean wasInSnapshot = lineage.isInSnapshot();
@@ -190,6 +216,7 @@ final class Subscription {
         }
         link = route.link();
         id = switchboard.add(this);
+        offeredShortcut = List.of();
         credit = Math.max(0, room());
         link.send(new Subscribe(id, view, position, lineage, credit, intake.group));
         if (intake.lastStamp != SubscriptionSet.NEVER) {

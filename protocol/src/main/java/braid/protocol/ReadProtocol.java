@@ -245,4 +245,15 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     /** The node has become slow, so its readers should ask anew where to read. It serves those who stay. */
     @Tag(42)
     public record Relocate() implements Message {}
+
+    /** Tells a merger's node how many readers a relay passes a subscription's pages on to. */
+    @Tag(1350)
+    public record Audience(int id, int readers) implements Message {}
+
+    /**
+     * Says that a subscription's pages can be had sooner at the first of these nodes, which merges them. The others stand in for it. An
+     * empty list takes that back, and is where each subscription begins. It comes before the next page that has changes.
+     */
+    @Tag(1351)
+    public record Shortcut(int id, List<String> addresses) implements Message {}
 }

@@ -50,6 +50,7 @@ import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.ReadProtocol.Shortcut;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Subscribe;
 import braid.protocol.SecurityProtocol.WhoAmI;
@@ -150,6 +151,7 @@ final class NativeSecurityTest extends SecuredFixture {
                 Ended.class,
                 (link, ended) -> first.completeExceptionally(ended.failure().toException()));
         dispatcher.on(Deliver.class, (link, page) -> first.complete(page));
+        dispatcher.on(Shortcut.class, (link, shortcut) -> {});
         try (NettyLoop loop =
                 new NettyLoop("test", cluster.nodes.credentials().network(), first::completeExceptionally)) {
             Links links = supplyAsync(() -> new Links(loop, loop.network(), dispatcher, () -> hello), loop)

@@ -14,6 +14,7 @@ import braid.model.View;
 import braid.protocol.AdminProtocol;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Ended;
+import braid.protocol.ReadProtocol.Shortcut;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Written;
 import braid.simulation.check.Write;
@@ -74,7 +75,7 @@ class LiveFuzzTest extends Story {
     private Links deafClient() {
         SimHost host = cluster.newHost("fuzzer");
         Dispatcher dispatcher = new Dispatcher();
-        List.of(Deliver.class, Ended.class, Written.class, Resend.class)
+        List.of(Deliver.class, Shortcut.class, Ended.class, Written.class, Resend.class)
                 .forEach(type -> dispatcher.on(type, (link, message) -> {}));
         return new Links(host.loop(), host.network(), dispatcher, () -> Hello.of(0, LinkProtocol.CLIENT, ""));
     }

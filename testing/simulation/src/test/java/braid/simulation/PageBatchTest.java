@@ -37,7 +37,7 @@ class PageBatchTest extends Story {
     @Test
     void aRelayWithManyReadersWaitsForTheRestOfTheRound() {
         start(new Plan(9, 3, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS, SMALL)), 30, 3);
-        for (int other = 0; other < 7; other++) {
+        for (int other = 0; other < 45; other++) {
             team().via(followerOf(2)).open();
         }
         readAndWrite(
