@@ -51,6 +51,7 @@ final class Coordinator {
 
     private int ticksSinceWrite;
     private boolean refreshing;
+    private final StreamAssignor assignor = new StreamAssignor();
     private boolean stopped;
 
     Coordinator(
@@ -290,7 +291,7 @@ final class Coordinator {
         Feed feed = context.catalog().feed(group.feed().id());
         return feed == null || group.kind() == Kind.KAFKA
                 ? group
-                : StreamAssignor.apply(group, feed, group.epochAt(shard.nextStamp() - 1));
+                : assignor.apply(group, feed, group.epochAt(shard.nextStamp() - 1));
     }
 
     /**

@@ -7,23 +7,32 @@ import braid.model.Feed;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Member;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which member should have which stream. A chosen stream goes to the last member that chose it. The others are
- * spread evenly over the automatic members, moving as few as possible.
+ * spread evenly over the automatic members, moving as few as possible. Streams that have no partition, or are retired, count toward no share.
  */
 final class StreamAssignor {
-    private StreamAssignor() {}
+    private @Nullable Feed known;
+    private BitSet withPartitions = new BitSet();
 
     /** Returns the group with a seat for each of the feed's streams, the heirs named, and the free seats granted. */
-    static GroupRecord apply(GroupRecord group, Feed feed, long epoch) {
+    @SuppressWarnings("ReferenceEquality") // This runs for every write to the group.
+    GroupRecord apply(GroupRecord group, Feed feed, long epoch) {
+        if (feed != known) {
+            known = feed;
+            withPartitions = feed.streamsWithPartitions();
+        }
         List<Seat> seats = group.seatsFor(feed);
         long[] heirs =
-                heirs(group.members(), seats.stream().mapToLong(Seat::heir).toArray(), feed.streams());
+                heirs(group.members(), seats.stream().mapToLong(Seat::heir).toArray(), feed.streams(), withPartitions::get);
         for (int stream = 0; stream < heirs.length; stream++) {
             seats.set(stream, seats.get(stream).leftTo(heirs[stream], epoch));
         }
@@ -31,22 +40,24 @@ final class StreamAssignor {
     }
 
     /** Returns each stream's heir, given those so far. Streams from {@code active} on are retired. */
-    static long[] heirs(List<Member> members, long[] before, int active) {
+    static long[] heirs(List<Member> members, long[] before, int active, IntPredicate hasPartitions) {
         long[] heirs = new long[before.length];
         List<Integer> live = new ArrayList<>();
+        List<Integer> empty = new ArrayList<>();
         List<Integer> retired = new ArrayList<>();
         for (Member member : members) {
             chosenBy(member.choice(), heirs.length).forEach(stream -> heirs[stream] = member.id());
         }
         for (int stream = 0; stream < heirs.length; stream++) {
             if (heirs[stream] == NOBODY) {
-                (stream < active ? live : retired).add(stream);
+                (stream >= active ? retired : hasPartitions.test(stream) ? live : empty).add(stream);
             }
         }
         List<Member> automatic =
                 members.stream().filter(member -> member.choice().isAutomatic()).toList();
         if (!automatic.isEmpty()) {
             spread(live, automatic, before, heirs);
+            spread(empty, automatic, before, heirs);
             spread(retired, automatic, before, heirs);
         }
         return heirs;

@@ -393,6 +393,19 @@ public record Feed(
         }
     }
 
+    /** Returns the streams that have a partition in the present layout. */
+    public BitSet streamsWithPartitions() {
+        Layout layout = layout();
+        BiPredicate<Long, Long> occupied = occupiedSlots(tables, prefixes);
+        BitSet streams = new BitSet();
+        for (int range = 0; range < layout.starts().length; range++) {
+            if (occupied.test(layout.starts()[range], layout.endOf(range, shards()))) {
+                streams.set(layout.owners()[range]);
+            }
+        }
+        return streams;
+    }
+
     /** Returns, by shard, the partitions that a layout gives to a stream or another choice of {@link View#stream()}. */
     public SortedMap<Integer, PartitionSet> partitionsOf(int stream, Layout layout, SlotShards owners) {
         SortedMap<Integer, List<PartitionSet>> parts = new TreeMap<>();

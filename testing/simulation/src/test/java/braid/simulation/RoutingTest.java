@@ -6,6 +6,7 @@ import braid.catalog.Catalog;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.ReadProtocol.Shortcut;
 import braid.protocol.WriteProtocol;
 import braid.shard.ShardProtocol.Raise;
 import braid.simulation.SimCluster.Plan;
@@ -320,6 +321,7 @@ class RoutingTest extends Story {
     @Test
     void writersAndReadersLeaveASlowNode() {
         start(new Plan(12, 24, Policy.DEFAULT, Tuning.DEFAULT), 2_000, 8);
+        ShortcutsTest.keepReadersAtTheirRelays(network);
         SimReader team = team().open();
         startLoad(i -> "key" + i);
         pass(15);
@@ -343,7 +345,9 @@ class RoutingTest extends Story {
                     && (from.equals(writer.host.name()) || to.equals(reader.host.name()))) {
                 nodes.add(to.equals(reader.host.name()) ? from : to);
             }
-            forward.accept(envelope, 0);
+            if (!(envelope.message() instanceof Shortcut)) {
+                forward.accept(envelope, 0);
+            }
         });
         pass(1);
         return Set.copyOf(nodes);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Shortcut;
 import braid.simulation.check.Write;
+import braid.testing.SimNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -91,6 +92,30 @@ class ShortcutsTest extends Story {
 
         writeFor(1);
         assertThat(told).contains(team.host.name());
+    }
+
+    @Test
+    void aReaderLeavesASlowMerger() {
+        SimReader team = team().open();
+        startLoad(i -> keys.get(i % 3));
+        pass(15);
+        String slow = leaderOf(1).name();
+        assertThat(nodesThatServe(team)).contains(slow);
+
+        network.delay(slow, Duration.ofMillis(50));
+        pass(4);
+
+        assertThat(nodesThatServe(team)).doesNotContain(slow);
+        stopLoad();
+    }
+
+    /** For a story about relays, which would otherwise need a crowd of readers. */
+    static void keepReadersAtTheirRelays(SimNetwork network) {
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof Shortcut)) {
+                forward.accept(envelope, 0);
+            }
+        });
     }
 
     private Set<String> leaders() {

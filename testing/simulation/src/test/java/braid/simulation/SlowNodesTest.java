@@ -109,6 +109,7 @@ final class SlowNodesTest extends Story {
     @ExpectedToFail
     void readersOfLargeValuesLeaveARelayWhoseLinkIsNarrow() {
         start(new Plan(6, 12, Policy.DEFAULT, Tuning.DEFAULT), 1_200, 8);
+        ShortcutsTest.keepReadersAtTheirRelays(network);
         stopwatch = new Stopwatch(this, 3, 3);
         pass(11);
         ailing = true;
