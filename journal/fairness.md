@@ -74,3 +74,25 @@ A node of 256 MB admitted 32,768. With each on a partition of its own, and one c
 
 Each takes over 4 KiB in two flows, a merger and a watch, and the old generation is half of the heap. The limit is now one for each 32 KiB.
 Subscriptions that share a view cost far less, and could be counted apart.
+
+## A hot key beside quiet streams
+
+One worker had four streams and handled 5,000 changes a second. After a burst of 150,000 to one key, the other streams waited 20 to 28 s, in Java and over HTTP.
+
+In the library, streams took turns by pages, and a backlog's page has thousands of changes. They now take turns by expanded bytes. The longest wait became 1.06 s, which is one page of the backlog.
+
+Over HTTP, pages go to the oldest stream on purpose, since a stream that is slow to open would otherwise expire.
+
+| Option | Verdict |
+| --- | --- |
+| Always admit small batches, however new | A page would no longer wait for a stream that is behind and slow, which would then starve. |
+| Give every other page to the newer streams | It needs state or dice, and two hot streams would still shut out a quiet one. |
+| **Before a batch fills the page, the others have a turn** | Chosen. Pages that are not full are as before. The longest wait became 0.36 s. |
+
+The turn waits up to 25 ms for streams that are opening. A stream whose own first batch is over half a page has a backlog too, and waits for the older one.
+
+## One read of large values
+
+An HTTP read of 900 values of 1 MB that compress well held up writes for 5.1 s and `/health` for 2.9 s. **The guess** was that Netty looks at the clock only every 64 tasks. That is so, and loops now look after
+each task, but the script still showed 5.1 s. The cause was that each large write resumed its answer twice, once itself and once through the socket's writability, so the tasks multiplied and every other
+task queued behind them. With one resume at a time the longest waits were 0.24 and 0.10 s. Each figure is one run on a crowded machine.

@@ -43,7 +43,36 @@ From the apply to the consumer a change now takes 1.6 to 1.9 ms. In the profile 
 Visiting 1,920 subscribers takes 0.7, encoding 0.7 and merging 0.5. The visits could go if workers that keep up were moved as one party, with one position.
 Most of the last stage is spent in the benchmark's clients, where twenty workers share a thread.
 
-## Found on the way
+## Three leaders, and the relay that waits after all
 
-A test of real processes timed out under load. A merger's first page only confirms its start, yet it counted as a heartbeat, so a quiet stream's first progress came a second later.
-A second reader of 250 quiet streams goes through the 48 places for trailing flows, and took 6.1 simulated seconds to open. It now takes 1.1 (`QuietStreamsTest`).
+All of the above was timed on 27879dc0, where three nodes had one log. With twelve shards on three leaders, a relay that waits for nothing writes to each worker up to three times a round.
+So two ways of waiting were built, both with `Gather`. They took turns every 0.4 s within a run (`experiments/read-path/switches.patch`), since the host withheld up to seven cores and separate runs differed by more
+than any change. Figures are medians of eight to ten slices' own p50 / p99 in ms, then cores of servers and clients. Tidewell, one run a row, every delivery checked.
+
+| Cluster and tick | No waiting | For the usual number of leaders | **For the usual number of streams** |
+| --- | --- | --- | --- |
+| 3 nodes, 3 ms; 2 cores withheld | 18.2 / 35.9, 7.7 + 7.9 | 16.7 / 30.0, 7.1 + 7.6 | 16.9 / 33.5, 6.7 + 7.0 |
+| 3 nodes, 6 ms | 11.5 / 22.2, 5.4 + 6.2 | 11.9 / 21.7, 4.7 + 5.7 | 12.1 / 20.8, 5.0 + 5.8 |
+| 48 nodes, 12 ms; 1.2 withheld | 20.2 / 44.2, 14.0 + 6.0 | 19.0 / 35.2, 13.7 + 5.7 | 18.9 / 33.8, 13.4 + 5.8 |
+| 3 nodes and one log, 3 ms | 10.1 / 17.7, 5.5 + 6.6 | 10.5 / 20.3, 5.7 + 6.7 | 10.3 / 18.7, 5.6 + 6.6 |
+| 3 nodes, a tenth of the rate, 2 ms; the readers' two threads were full | 17.9 / 79, 5.7 + 2.6 | 11.7 / 40, 4.8 + 2.6 | 12.5 / 34, 4.5 + 2.4 |
+
+Waiting wins wherever there are several leaders and many readers. Streams with few readers, which have [shortcuts](shortcuts.md), wait for nothing.
+Empty pages are not counted: one heartbeat between two rounds looked like a round of one stream, and the relay then waited for nothing for eight rounds.
+
+The port itself could not be timed apart from the host. In three pairs against the commit before, with 3 to 7 cores withheld, the p99 on three nodes went from 87, 58 and 38 ms to 62, 40 and 52.
+
+## The floor
+
+Mean ms of the read side's stages on one machine, in the second and fourth runs above, over all three modes.
+
+| Stage | Three leaders | One log | Floor, computed | What the floor is |
+| --- | --- | --- | --- | --- |
+| Merged | 0.44 | 0.91 | 0.1 to 0.3 | LZ4 for a round's changes, on each leader |
+| At the relay | 0.67 | 0.88 | 0.1 | One hop on loopback |
+| Sent | 0.55 | 0.32 | 0 | |
+| Delivered | 1.38 | 1.18 | 0.5 | Half of a socket thread's 27 writes of 14 µs, and half of a client thread's 20 reads and their LZ4 |
+| All | 3.0 | 3.3 | 0.7 to 0.9 | |
+
+A profile at 450 changes a round, with three leaders and no waiting, on a crowded machine, gave these ms of CPU for a round. Servers: socket writes 5.1, encoding 1.3, visiting subscribers 1.2, merging 0.6, and shards' subscriptions 0.3.
+Readers: LZ4 3.7, the benchmark's checks about 5, decoding 2.6, socket reads 1.8, and the library's subscriptions and inbox 1.6. Most of the last three is cache misses. So no one step is left that is worth more than about 0.3 ms of the wait.
