@@ -25,7 +25,6 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.FindRecovery;
 import braid.protocol.ReadProtocol.FoundRecovery;
-import braid.protocol.ReadProtocol.Relocate;
 import braid.protocol.ReadProtocol.Shortcut;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.List;
@@ -39,7 +38,6 @@ public final class Subscriptions {
     private final Flows flows;
     private List<Catalog.Recovery> recoveries = List.of();
     private long history;
-    private boolean avoided;
 
     public Subscriptions(
             NodeContext context,
@@ -88,7 +86,7 @@ public final class Subscriptions {
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);
-        catalog.onChange(this::sendReadersAwayIfSlow);
+        ReaderRelocation.start(context, this::readers);
     }
 
     private void onDeliver(Link link, Deliver deliver) {
@@ -173,16 +171,12 @@ public final class Subscriptions {
         flows.judge.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
     }
 
-    private void sendReadersAwayIfSlow() {
-        boolean before = avoided;
-        avoided = context.catalog().isAvoided(context.self());
-        if (avoided && !before) {
-            flows.subscribers().stream()
-                    .filter(subscriber -> subscriber.topic.relayed())
-                    .map(Subscriber::link)
-                    .distinct()
-                    .forEach(link -> link.send(new Relocate()));
-        }
+    private List<Link> readers() {
+        return flows.subscribers().stream()
+                .filter(subscriber -> subscriber.topic.relayed())
+                .map(Subscriber::link)
+                .distinct()
+                .toList();
     }
 
     /** After a forced recovery every subscriber must come back and have its position checked. */

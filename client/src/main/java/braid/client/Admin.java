@@ -9,6 +9,7 @@ import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Partitioner;
+import braid.model.ShardMap;
 import braid.model.TableRetention;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
 import braid.protocol.AdminProtocol.AllowUnaligned;
@@ -25,6 +26,8 @@ import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.GroupDoubt;
 import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.MoveShards;
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.RecordRestore;
@@ -39,6 +42,7 @@ import braid.protocol.AdminProtocol.SetEarliest;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.AdminProtocol.ShardsMoved;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -53,6 +57,7 @@ import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.Retentions;
 import braid.protocol.TableProtocol.SetKeeping;
 import braid.protocol.TableProtocol.TableDrop;
+import braid.protocol.WriteProtocol.GetRoutes;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.Collection;
@@ -113,6 +118,10 @@ public final class Admin {
     /** Returns an admin whose new tables have a retention of their own. */
     public Admin keeping(TableRetention own) {
         return new Admin(client, stillWanted, unaligned, own);
+    }
+
+    public Sources sources() {
+        return new Sources(client, this);
     }
 
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
@@ -306,6 +315,20 @@ public final class Admin {
     public CompletableFuture<Void> changeSettings(SettingsChange previewed) {
         return once(ticket -> new ChangeSettings(ticket, previewed.before(), previewed.after(), previewed.lostTables()))
                 .thenAccept(done -> {});
+    }
+
+    /** Returns the shards that take changes. */
+    public CompletableFuture<ShardMap> openShards() {
+        return client.call(new GetRoutes("", 0, 0, false)).thenApply(routes -> new ShardMap(routes.shards()));
+    }
+
+    /**
+     * Ends some neighbouring shards, and completes once so many new ones take their writes. It needs the setting {@code cluster.moves}.
+     *
+     * @param nodes the three that hold the new shards, the preferred leader first; or none, to let the cluster choose
+     */
+    public CompletableFuture<MoveStatus> moveShards(List<Integer> shards, int parts, List<Integer> nodes) {
+        return once(ticket -> new MoveShards(ticket, shards, parts, nodes)).thenApply(ShardsMoved::move);
     }
 
     /** Starts to move every replica off a node, which may be dead. {@link #status()} shows the progress. */

@@ -6,6 +6,7 @@ import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writing. Tags 10 to 29.
+ * Writing. Tags 10 to 29, and 1440 to 1442.
  *
  * <p>A writer keeps a <em>session</em> to each shard: a random id and densely numbered batches. It sends the batches of
  * many sessions to one <em>proxy</em>, a node that passes them on to the shards' leaders along with those of other
@@ -46,9 +47,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param dice a random number that the writer keeps, by which writers are spread over proxies
      * @param bytesInATick how much it has lately sent
      * @param direct what the last answer said
+     * @param shardsVersion that of the {@link braid.model.ShardMap} which the writer has, or 0
+     * @param ended a shard that has said {@code MOVED}, or {@link #NO_SHARD}. The answer waits a while for its successors.
      */
     @Tag(10)
-    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct) implements Request<Routes> {}
+    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct, long shardsVersion, int ended)
+            implements Request<Routes> {
+        public static final int NO_SHARD = -1;
+
+        public GetRoutes(String zone, long dice, int bytesInATick, boolean direct) {
+            this(zone, dice, bytesInATick, direct, 0, NO_SHARD);
+        }
+    }
 
     /**
      * Where and when to send.
@@ -56,9 +66,14 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param routes rising by first shard, from 0
      * @param direct whether they lead straight to the leaders
      * @param time has the tick for a writer's {@link braid.link.Pacer}, at phase 0
+     * @param shards those that take changes, or none if the writer's version is no older
      */
     @Tag(11)
-    public record Routes(List<Route> routes, boolean direct, Time time) implements Message {}
+    public record Routes(List<Route> routes, boolean direct, Time time, List<ShardRange> shards) implements Message {
+        public Routes(List<Route> routes, boolean direct, Time time) {
+            this(routes, direct, time, List.of());
+        }
+    }
 
     /** The addresses to try, in order, for the shards from {@code firstShard} up to the next route's. */
     public record Route(int firstShard, List<String> addresses) {}
@@ -78,11 +93,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * A stamp that the shard has closed, and its leader's time.
      *
      * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
-     * @param lastRecovery for other nodes, the checksum of the last restore or forced recovery that the leader knows of, or 0
+     * @param lastRecovery the checksum of the last restore or forced recovery that the leader knows of, or 0
+     * @param began the shard's {@link ShardRange#since} in the leader's map, or 0
+     * @param stayMicros for how long after its end the shard still answers, or 0 from an earlier release
      */
     @Tag(13)
-    public record SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery)
-            implements Message {}
+    public record SessionOpened(
+            long since, LeaderTime time, long forgottenThrough, int lastRecovery, long began, long stayMicros)
+            implements Message {
+        public SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery) {
+            this(since, time, forgottenThrough, lastRecovery, 0, 0);
+        }
+    }
 
     /** Asks whether a shard would refuse a batch of a sparse session for good, by its number. The checksum stands for its changes. */
     @Tag(678)
@@ -113,6 +135,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param follows a point that the shard's log must have. A count of batches would not do, since a recovery can keep
      *     another copy of a batch than the one that was acknowledged.
      * @param span only for a named writer
+     * @param ancestry the {@link #ancestryOf} under which the writer has made sure of its writes in the shards before this one, or
+     *     {@link #ANY_ANCESTRY}. {@code FENCED} if the leader knows another.
      */
     public record Batch(
             int shard,
@@ -127,7 +151,14 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Nullable LeaderTime deadline,
             long tableSum,
             @Nullable LogPoint follows,
-            @Nullable Span span) {
+            @Nullable Span span,
+            int ancestry) {
+        /** That of a sender without writes in earlier shards, or that learns of losses by other means. */
+        public static final int ANY_ANCESTRY = 0;
+
+        /** A numbered HTTP request has so many consecutive numbers for its batches, from a multiple of this. */
+        public static final int NUMBERS_OF_A_REQUEST = 64;
+
         /** The sum of a sender that knows its tables by other means. */
         public static final long ANY_TABLES = 0;
 
@@ -153,6 +184,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
                 Records.writeNullable(out, Span.class, batch.span);
+                out.writeSigned(batch.ancestry);
             }
 
             @Override
@@ -170,7 +202,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
                         in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
-                        in.hasRemaining() ? Records.readNullable(in, Span.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, Span.class) : null,
+                        in.hasRemaining() ? in.readInt() : ANY_ANCESTRY);
             }
         };
 
@@ -219,13 +252,19 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     deadline,
                     tableSum,
                     follows,
-                    null);
+                    null,
+                    ANY_ANCESTRY);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
         public Batch(
                 int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
             this(shard, session, since, number, acknowledged, changes, sparse, ANY_RECOVERIES);
+        }
+
+        /** Returns a number that changes whenever the shards before one may have lost changes. */
+        public static int ancestryOf(long began, int lastRecovery) {
+            return 2 * (Long.hashCode(began) + lastRecovery) + 1;
         }
 
         public Batch spanning(@Nullable Span named) {
@@ -244,7 +283,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                             deadline,
                             tableSum,
                             follows,
-                            named);
+                            named,
+                            ancestry);
         }
 
         public Batch ofToken(String name) {
@@ -261,7 +301,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     deadline,
                     tableSum,
                     follows,
-                    span);
+                    span,
+                    ancestry);
         }
 
         public Batch until(LeaderTime last) {
@@ -278,7 +319,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     last,
                     tableSum,
                     follows,
-                    span);
+                    span,
+                    ancestry);
         }
 
         public Batch forTables(long sum) {
@@ -295,7 +337,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     deadline,
                     sum,
                     follows,
-                    span);
+                    span,
+                    ancestry);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */
@@ -351,6 +394,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param leadMillis by how much the stamp is ahead of its time; see {@link braid.model.Dates}
      * @param epoch of the stamp; see {@link LogPoint}
      * @param offsetBase for a frontend's batch of a pinned table, what is added to a position to give a Kafka offset
+     * @param offsetBases the same for each change, if they differ. Partitions that came from different shards can be in different eras.
      */
     public record Ack(
             int shard,
@@ -362,7 +406,10 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Nullable LeaderTime time,
             long leadMillis,
             int epoch,
-            long offsetBase) {
+            long offsetBase,
+            long[] offsetBases) {
+        private static final long[] NO_BASES = {};
+
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -376,6 +423,9 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
                 out.writeSigned(ack.offsetBase);
+                if (ack.offsetBases.length > 0) {
+                    out.writeLongs(ack.offsetBases);
+                }
             }
 
             @Override
@@ -390,16 +440,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
                         in.readInt(),
-                        in.readSigned());
+                        in.readSigned(),
+                        in.hasRemaining() ? in.readLongs() : NO_BASES);
             }
         };
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
-            this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0);
+            this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0, NO_BASES);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase);
+            return new Ack(
+                    shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase, offsetBases);
         }
 
         /** Adds the leader's time, and the point in its log that the writer is to keep. */
@@ -414,7 +466,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     now,
                     leadMillis,
                     point.epoch(),
-                    offsetBase);
+                    offsetBase,
+                    offsetBases);
         }
 
         public LogPoint point() {
@@ -424,16 +477,43 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         public Ack leading(long millis) {
             return millis == leadMillis
                     ? this
-                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBase);
+                    : new Ack(
+                            shard,
+                            session,
+                            number,
+                            stamp,
+                            sequences,
+                            failure,
+                            time,
+                            millis,
+                            epoch,
+                            offsetBase,
+                            offsetBases);
         }
 
         public Ack withOffsetBase(long base) {
-            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base);
+            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base, NO_BASES);
+        }
+
+        /** Takes one base for each change, or one for all. */
+        public Ack withOffsetBases(long[] bases) {
+            return new Ack(
+                    shard,
+                    session,
+                    number,
+                    stamp,
+                    sequences,
+                    failure,
+                    time,
+                    leadMillis,
+                    epoch,
+                    bases[0],
+                    bases.length == 1 ? NO_BASES : bases);
         }
 
         /** Returns the Kafka offset of one of the batch's changes, if its table is pinned. */
         public long offsetOf(int change) {
-            return offsetBase + sequences[change] - 1;
+            return (offsetBases.length == 0 ? offsetBase : offsetBases[change]) + sequences[change] - 1;
         }
 
         /** Returns when the batch was saved. */
@@ -457,4 +537,30 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /** Writers' batches from another proxy, for one at this level, which answers as if they came from one writer. */
     @Tag(27)
     public record Pass(List<Batch> batches, int level) implements Message {}
+
+    /**
+     * Asks a shard that has ended whether it still has a writer's last acknowledgement.
+     *
+     * @param between if set, only those recoveries are in question, and a shard that they do not concern need not answer
+     */
+    @Tag(1440)
+    public record CheckSaved(
+            int shard, LogPoint point, @Nullable RecoverySpan between) implements Request<SavedChecked> {}
+
+    /** The recoveries after one and up to another, each named by its checksum. */
+    public record RecoverySpan(int after, int through) {}
+
+    /** The point that was asked about, if it is kept. Otherwise where the log ends now, or its start if the shard is gone. */
+    @Tag(1441)
+    public record SavedChecked(LogPoint kept) implements Message {}
+
+    /**
+     * What a session saved in the shards that had a shard's slots before it.
+     *
+     * @param lastNumber 0 if they know of no batch
+     * @param firstStamp at which the first batch of that number's request was saved
+     * @param forgottenThrough they know of every session that has a batch saved above this stamp
+     */
+    @Tag(1442)
+    public record EarlierBatches(long lastNumber, long firstStamp, long forgottenThrough) implements Message {}
 }

@@ -9,6 +9,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Owners;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -80,8 +81,9 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int[] partitions = changes.stream()
                 .mapToInt(change -> table.partitionOf(change.decode()))
                 .toArray();
+        Owners owners = site.context.shardMap().now();
         List<Integer> shards = Arrays.stream(partitions)
-                .map(table::foundingShardOf)
+                .map(partition -> owners.shardOf(table, partition))
                 .distinct()
                 .boxed()
                 .toList();
@@ -89,7 +91,7 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         SaveCheckpoint checkpoint = new SaveCheckpoint(name, epoch, 0, new Checkpoint(last, state));
         return exchange.client()
                 .call(new ResumeWriter(name, epoch, shards))
-                .thenComposeAsync(found -> send(feed, changes, partitions, found, sender), site.loop)
+                .thenComposeAsync(found -> send(feed, changes, partitions, owners, found, sender), site.loop)
                 .thenCompose(saved -> exchange.client()
                         .call(checkpoint)
                         .thenApply(done -> new Written(saved, changes.size() - saved, last.text())));
@@ -100,6 +102,7 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
             Feed feed,
             List<ChangeInput> changes,
             int[] partitions,
+            Owners owners,
             WriterFound found,
             Function<Part, CompletableFuture<?>> sender) {
         Bytes checkpointed =
@@ -113,12 +116,12 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         Table table = feed.tables().get(0);
         Map<Integer, ShardMarks> marks = new HashMap<>();
         found.shards().forEach(shard -> marks.put(shard.shard(), shard));
-        Parts parts = new Parts(feed);
+        Parts parts = new Parts(feed, partition -> owners.shardOf(table, partition), Limits.BATCH_BYTES);
         Map<Part, Bytes> ends = new HashMap<>();
         int saved = 0;
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
-            if (!marksOf(marks, table.foundingShardOf(partitions[line]))
+            if (!marksOf(marks, owners.shardOf(table, partitions[line]))
                     .cover(table.slotOf(partitions[line]), position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;
@@ -158,9 +161,11 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         return found;
     }
 
-    /** An earlier copy of the request may have moved a mark. If the epoch has ended instead, the next attempt is told so. */
+    /** An earlier copy of the request may have moved a mark. If the epoch or the shard has ended instead, the next attempt is told so. */
     private static Throwable retryableIfOvertaken(Throwable error) {
-        return Futures.isRefusal(error, ErrorCode.CONFLICT) || Futures.isRefusal(error, ErrorCode.WRITER_FORGOTTEN)
+        return Futures.isRefusal(error, ErrorCode.CONFLICT)
+                        || Futures.isRefusal(error, ErrorCode.WRITER_FORGOTTEN)
+                        || Futures.isRefusal(error, ErrorCode.MOVED)
                 ? new BraidException(ErrorCode.BUSY, "Another request of this writer came first. Send this one again.")
                 : Futures.cause(error);
     }

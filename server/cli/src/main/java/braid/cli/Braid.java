@@ -48,9 +48,11 @@ public final class Braid {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
             ClusterCommand.class,
+            ShardCommand.class,
             NodeCommand.class,
             TableCommand.class,
             FeedCommand.class,
+            SourceCommand.class,
             PutCommand.class,
             DeleteCommand.class,
             TailCommand.class,

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,12 @@ public final class LocalNodes implements Processes, AutoCloseable {
 
     public String servers() {
         return cluster.servers();
+    }
+
+    /** Returns the addresses of the nodes that no event has stopped or removed, or of all while every one is stopped. */
+    String runningServers() {
+        String running = shouldRun.stream().map(this::address).collect(Collectors.joining(","));
+        return running.isEmpty() ? servers() : running;
     }
 
     public String httpAddress(int node) {
