@@ -104,6 +104,10 @@ final class Subscription {
         }
     }
 
+    boolean hasShortcut() {
+        return !shortcut.isEmpty();
+    }
+
     boolean isOn(Link other) {
         return link == other;
     }

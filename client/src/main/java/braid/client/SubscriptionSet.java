@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,18 +101,28 @@ final class SubscriptionSet {
 
     /** Takes the streams that come on a link to where they are best read now, unless the caller has named the nodes. */
     void leave(Link link) {
-        List<Subscription> leaving =
-                subscriptions.stream().filter(each -> each.isOn(link)).toList();
-        if (via.isEmpty() && !leaving.isEmpty()) {
-            Futures.whenDone(
-                    switchboard.nodes.loop,
-                    findRelays(leaving),
-                    found -> found.relays().stream()
-                            .filter(relay -> !relay.addresses().isEmpty())
-                            .forEach(relay ->
-                                    servedBy(relay, leaving).forEach(each -> each.relocate(relay.addresses()))),
-                    refusal -> {});
+        if (!via.isEmpty() || subscriptions.stream().noneMatch(each -> each.isOn(link))) {
+            return;
         }
+        // Streams on shortcuts keep one relay in common, for when they need it again.
+        List<Subscription> placed = subscriptions.stream()
+                .filter(each -> each.isOn(link) || each.hasShortcut())
+                .toList();
+        Set<Subscription> leaving =
+                placed.stream().filter(each -> each.isOn(link)).collect(Collectors.toSet());
+        Futures.whenDone(
+                switchboard.nodes.loop,
+                findRelays(placed),
+                found -> found.relays().stream()
+                        .filter(relay -> !relay.addresses().isEmpty())
+                        .forEach(relay -> servedBy(relay, placed).forEach(each -> {
+                            if (leaving.contains(each)) {
+                                each.relocate(relay.addresses());
+                            } else {
+                                each.follow(relay.addresses(), false);
+                            }
+                        })),
+                refusal -> {});
     }
 
     /** Stops reading a stream. None of its batches is taken after this call. */
