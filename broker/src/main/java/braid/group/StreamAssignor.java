@@ -31,8 +31,8 @@ final class StreamAssignor {
             withPartitions = feed.streamsWithPartitions();
         }
         List<Seat> seats = group.seatsFor(feed);
-        long[] heirs =
-                heirs(group.members(), seats.stream().mapToLong(Seat::heir).toArray(), feed.streams(), withPartitions::get);
+        long[] heirs = heirs(
+                group.members(), seats.stream().mapToLong(Seat::heir).toArray(), feed.streams(), withPartitions::get);
         for (int stream = 0; stream < heirs.length; stream++) {
             seats.set(stream, seats.get(stream).leftTo(heirs[stream], epoch));
         }

@@ -48,14 +48,16 @@ class StreamAssignorTest {
                 member(2, Choice.AUTOMATIC),
                 member(3, new Choice(List.of(2, 3), 0, 0)));
 
-        assertThat(StreamAssignor.heirs(members, new long[6], 6, stream -> true)).containsExactly(1, 2, 3, 3, 1, 2);
+        assertThat(StreamAssignor.heirs(members, new long[6], 6, stream -> true))
+                .containsExactly(1, 2, 3, 3, 1, 2);
     }
 
     @Test
     void retiredStreamsDoNotCountTowardAShare() {
         List<Member> members = List.of(member(1, Choice.AUTOMATIC), member(2, Choice.AUTOMATIC));
 
-        assertThat(StreamAssignor.heirs(members, new long[] {1, 1, 2, 2}, 2, stream -> true)).containsExactly(1, 2, 2, 1);
+        assertThat(StreamAssignor.heirs(members, new long[] {1, 1, 2, 2}, 2, stream -> true))
+                .containsExactly(1, 2, 2, 1);
     }
 
     @Test
@@ -76,7 +78,8 @@ class StreamAssignorTest {
 
             assertThat(feed.streamsWithPartitions().stream())
                     .hasSize(prefixes.isEmpty() ? 3 : 1)
-                    .allMatch(stream -> !feed.partitionsOf(stream, feed.layout(), SlotShards.FOUNDING).isEmpty());
+                    .allMatch(stream -> !feed.partitionsOf(stream, feed.layout(), SlotShards.FOUNDING)
+                            .isEmpty());
         }
     }
 
