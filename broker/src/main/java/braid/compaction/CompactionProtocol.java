@@ -74,25 +74,26 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     public record NotedListing(LogPoint setBy, TableValues.Listing listing) {}
 
     /**
- * Asks an ended shard for the next rows that a successor inherits.
- *
- * @param discarded the {@link braid.catalog.Keeping#discarded} that the successor knows
- */
-@Tag(1510)
-public record ExportValues(int shard, long discarded, Position after, long endPartition) implements ToShard<ExportedValues> {}
+     * Asks an ended shard for the next rows that a successor inherits.
+     *
+     * @param discarded the {@link braid.catalog.Keeping#discarded} that the successor knows
+     */
+    @Tag(1510)
+    public record ExportValues(int shard, long discarded, Position after, long endPartition)
+            implements ToShard<ExportedValues> {}
 
-/** The gap passes on with the rows. */
-@Tag(1511)
-public record ExportedValues(SnapshotRows rows, TableValues.@Nullable Gap gap) implements Message {}
+    /** The gap passes on with the rows. */
+    @Tag(1511)
+    public record ExportedValues(SnapshotRows rows, TableValues.@Nullable Gap gap) implements Message {}
 
-@Tag(1512)
-public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
+    @Tag(1512)
+    public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
 
-/** Whether a successor needs no more of a table from the ended shards, and whether it has trimmed any later change. */
-@Tag(1513)
-public record ImportState(boolean isDone, boolean hasTrimmedSince) implements Message {}
+    /** Whether a successor needs no more of a table from the ended shards, and whether it has trimmed any later change. */
+    @Tag(1513)
+    public record ImportState(boolean isDone, boolean hasTrimmedSince) implements Message {}
 
-/** {@code BUSY} unless a replica has applied a stamp, and has every file that its registers list. */
+    /** {@code BUSY} unless a replica has applied a stamp, and has every file that its registers list. */
     @Tag(1495)
     public record RequireValues(int shard, long stamp) implements Request<Done> {}
 }

@@ -1,13 +1,13 @@
 package braid.compaction;
 
-import braid.compaction.CompactionProtocol.ReadImportState;
-import braid.catalog.RangeMove;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
+import braid.catalog.RangeMove;
 import braid.catalog.RetentionRules;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
+import braid.compaction.CompactionProtocol.ReadImportState;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.compaction.TableValues.Lane;
@@ -46,9 +46,9 @@ final class Compactor {
     private static final int SPARE_WINDOWS = 64;
 
     /** How often an ended shard asks whether it can give up its files. */
-private static final long ASK_SUCCESSORS_MICROS = 10_000_000;
+    private static final long ASK_SUCCESSORS_MICROS = 10_000_000;
 
-private static final long STALLED_MICROS = 60_000_000;
+    private static final long STALLED_MICROS = 60_000_000;
 
     /** All that can make work for a table that had none. */
     private record Trigger(long term, long openStart, TableStamps trims, long rules, long period) {}
@@ -60,7 +60,7 @@ private static final long STALLED_MICROS = 60_000_000;
     private final NodeContext context;
     private final Shards shards;
     private final ValueFolder folder;
-private final ValueHandover handover;
+    private final ValueHandover handover;
 
     private final Rewriter rewriter;
 
@@ -79,8 +79,9 @@ private final ValueHandover handover;
         this.shards = shards;
         this.folder = folder;
         this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
-this.rewriter = new Rewriter(context, folder, handover);
-shards.serve(ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
+        this.rewriter = new Rewriter(context, folder, handover);
+        shards.serve(
+                ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
         context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
 
@@ -133,14 +134,22 @@ shards.serve(ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new T
         return shard.id() != Catalog.SHARD
                 && shards.get(shard.id()) == shard
                 && shard.replica().isLeader()
-                && !shard.isHeld() && shard.span().isSettled() && context.catalog().shardMap().range(shard.id()) != null;
+                && !shard.isHeld()
+                && shard.span().isSettled()
+                && context.catalog().shardMap().range(shard.id()) != null;
     }
 
     private void lookForWork(Shard shard) {
         Manifest history = shard.logs().history().latest();
         RetentionRules rules = context.catalog().rules();
         Trigger now = new Trigger(
-                shard.replica().term(), history.openStart(), history.trims(), rules == null ? 0 : rules.digest(), shard.span().hasEnded() && TableValues.remainIn(shard) ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS : 0);
+                shard.replica().term(),
+                history.openStart(),
+                history.trims(),
+                rules == null ? 0 : rules.digest(),
+                shard.span().hasEnded() && TableValues.remainIn(shard)
+                        ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS
+                        : 0);
         if (!now.equals(seen.put(shard, now))) {
             Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(context.catalog()).stream())
                     .forEach(table -> due.add(new TableValues(shard, table)));
@@ -161,13 +170,13 @@ shards.serve(ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new T
             return;
         }
         RangeMove move = values.shard().span().endedFor();
-if (values.areKept(context.catalog())
+        if (values.areKept(context.catalog())
                 && !values.reach(values.shard().logs().history().latest().openStart())) {
             var unused = flush(values);
         } else if (move != null && values.remain() && values.claimOf(Lane.FLUSH) == Stamps.NONE) {
-Futures.whenDone(context.loop(), handover.releaseIfDue(values, move), released -> {}, refusal -> {});
-} else {
-releaseIfAbandoned(values, Lane.FLUSH);
+            Futures.whenDone(context.loop(), handover.releaseIfDue(values, move), released -> {}, refusal -> {});
+        } else {
+            releaseIfAbandoned(values, Lane.FLUSH);
         }
         for (Lane lane : List.of(Lane.MERGE, Lane.SECOND_MERGE)) {
             if (!toMerge(values, lane, values.files()).isEmpty()) {

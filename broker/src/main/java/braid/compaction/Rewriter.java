@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.latest.ValueImport;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -16,6 +15,7 @@ import braid.host.Worker;
 import braid.latest.KeyTable;
 import braid.latest.Rewrite;
 import braid.latest.ValueFile;
+import braid.latest.ValueImport;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -83,7 +83,7 @@ final class Rewriter {
 
     private final NodeContext context;
     private final ValueFolder folder;
-private final ValueHandover handover;
+    private final ValueHandover handover;
 
     private final Map<Lane, JobLimit> limits = new EnumMap<>(Lane.class);
     private final Map<Lane, KeyTable> keyTables = new EnumMap<>(Lane.class);
@@ -93,7 +93,7 @@ private final ValueHandover handover;
     Rewriter(NodeContext context, ValueFolder folder, ValueHandover handover) {
         this.context = context;
         this.folder = folder;
-this.handover = handover;
+        this.handover = handover;
         context.counters().add("latest_written_bytes_total", () -> bytesWritten);
     }
 
@@ -217,41 +217,54 @@ this.handover = handover;
     }
 
     /** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
-private CompletableFuture<Long> passTrimmed(Claim claim) {
-TableValues values = claim.values;
-return values.lastTrimmed().thenCompose(lost -> values.listing() != null || lost > values.inheritedThrough()
-? noteGap(claim, lost)
-: inherit(claim, lost).exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-? noteGap(claim, lost)
-: CompletableFuture.failedFuture(error)));
-}
+    private CompletableFuture<Long> passTrimmed(Claim claim) {
+        TableValues values = claim.values;
+        return values.lastTrimmed()
+                .thenCompose(lost -> values.listing() != null || lost > values.inheritedThrough()
+                        ? noteGap(claim, lost)
+                        : inherit(claim, lost)
+                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                        ? noteGap(claim, lost)
+                                        : CompletableFuture.failedFuture(error)));
+    }
 
-/** It takes no turn, since it holds little, and may wait for a flush of a predecessor on this node. */
-private CompletableFuture<Long> inherit(Claim claim, long through) {
-Worker worker = folder.worker(TableValues.nameOf(Lane.MERGE));
-ValueImport file = new ValueImport(folder.disk(), claim.name);
-CompletableFuture<Optional<Gap>> fetched = handover.fetch(claim.values, pieces -> {
-claim.requireHeld();
-return worker.submit(() -> {
-file.add(pieces);
-return true;
-});
-});
-return folder.track(claim.name, worker, fetched.thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))), Optional::isPresent)
-.thenCompose(made -> list(claim, made, listing -> new Listing(made.stream().toList(), through, listing.discarded(), fetched.join().orElse(null))));
-}
+    /** It takes no turn, since it holds little, and may wait for a flush of a predecessor on this node. */
+    private CompletableFuture<Long> inherit(Claim claim, long through) {
+        Worker worker = folder.worker(TableValues.nameOf(Lane.MERGE));
+        ValueImport file = new ValueImport(folder.disk(), claim.name);
+        CompletableFuture<Optional<Gap>> fetched = handover.fetch(claim.values, pieces -> {
+            claim.requireHeld();
+            return worker.submit(() -> {
+                file.add(pieces);
+                return true;
+            });
+        });
+        return folder.track(
+                        claim.name,
+                        worker,
+                        fetched.thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
+                        Optional::isPresent)
+                .thenCompose(made -> list(
+                        claim,
+                        made,
+                        listing -> new Listing(
+                                made.stream().toList(),
+                                through,
+                                listing.discarded(),
+                                fetched.join().orElse(null))));
+    }
 
-/** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
+    /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
     private CompletableFuture<Long> noteGap(Claim claim, long lost) {
-TableValues values = claim.values;
-return list(claim, Optional.empty(), listing -> {
-                    Gap before = listing.gap();
-                    boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
-                    long accepted = !isAtStart
-                            ? Keeping.of(context.catalog(), values.table()).accepted()
-                            : before == null ? 0 : before.accepted();
-                    return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted));
-});
+        TableValues values = claim.values;
+        return list(claim, Optional.empty(), listing -> {
+            Gap before = listing.gap();
+            boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
+            long accepted = !isAtStart
+                    ? Keeping.of(context.catalog(), values.table()).accepted()
+                    : before == null ? 0 : before.accepted();
+            return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted));
+        });
     }
 
     private CompletableFuture<Long> list(Claim claim, Optional<ValueFile> made, UnaryOperator<Listing> change) {

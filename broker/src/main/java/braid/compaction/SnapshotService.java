@@ -1,19 +1,19 @@
 package braid.compaction;
 
-import braid.compaction.TableValues.Listing;
-import braid.compaction.CompactionProtocol.ExportedValues;
-import braid.compaction.CompactionProtocol.ExportValues;
-import braid.catalog.RangeMove;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
+import braid.catalog.RangeMove;
+import braid.compaction.CompactionProtocol.ExportValues;
+import braid.compaction.CompactionProtocol.ExportedValues;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.compaction.CompactionProtocol.ReserveSnapshot;
 import braid.compaction.CompactionProtocol.SnapshotReserved;
 import braid.compaction.CompactionProtocol.SnapshotRows;
 import braid.compaction.TableValues.Gap;
+import braid.compaction.TableValues.Listing;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
@@ -51,7 +51,7 @@ final class SnapshotService {
         shards.serve(ReserveSnapshot.class, this::reserve);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
-shards.serve(ExportValues.class, this::export);
+        shards.serve(ExportValues.class, this::export);
     }
 
     private static BraidException notKept(String table) {
@@ -62,7 +62,7 @@ shards.serve(ExportValues.class, this::export);
     }
 
     private CompletableFuture<SnapshotReserved> reserve(Shard shard, ReserveSnapshot request) {
-shard.span().requireReaching(Stamps.NONE);
+        shard.span().requireReaching(Stamps.NONE);
         List<TableValues> tables = request.tables().stream()
                 .map(table -> new TableValues(shard, table))
                 .toList();
@@ -102,19 +102,25 @@ shard.span().requireReaching(Stamps.NONE);
         return (shard.closedStamp() >= point ? completedFuture(point) : shard.close(point))
                 .thenComposeAsync(
                         closed -> {
-shard.span().requireReaching(point);
-return Futures.all(request.tables().stream().map(table -> requireComplete(new TableValues(shard, table), point)).toList());
-},
+                            shard.span().requireReaching(point);
+                            return Futures.all(request.tables().stream()
+                                    .map(table -> requireComplete(new TableValues(shard, table), point))
+                                    .toList());
+                        },
                         context.loop())
                 .thenApply(all -> new Done());
     }
 
     /** Only a flush finds a record without a key. An ended shard that has given up its files has passed that on with them. */
     private CompletableFuture<Void> requireComplete(TableValues values, long point) {
-RangeMove move = values.shard().span().endedFor();
-if (move != null && values.isReleased()) {
-return Futures.all(move.successors().stream().map(next -> context.leaders().call(new RequireComplete(next.shard(), List.of(values.table()), point))).toList()).thenRun(() -> {});
-}
+        RangeMove move = values.shard().span().endedFor();
+        if (move != null && values.isReleased()) {
+            return Futures.all(move.successors().stream()
+                            .map(next -> context.leaders()
+                                    .call(new RequireComplete(next.shard(), List.of(values.table()), point)))
+                            .toList())
+                    .thenRun(() -> {});
+        }
         return reader.awaitFlush(values, point)
                 .thenRun(() -> {
                     if (!values.reach(point)) {
@@ -150,33 +156,45 @@ return Futures.all(move.successors().stream().map(next -> context.leaders().call
     }
 
     /** An ended shard's values no longer change, so their stamp needs no reservation. */
-private CompletableFuture<ExportedValues> export(Shard shard, ExportValues request) {
-long end = request.after().stamp();
-TableValues values = new TableValues(shard, PartitionIds.table(request.after().partition()));
-return (mayExport(values, request) ? reader.awaitFlush(values, end) : completedFuture(false))
-.thenCompose(waited -> reader.inTurn(() -> {
-if (!mayExport(values, request) || !values.reach(end)) {
-throw new BraidException(ErrorCode.BUSY, "Shard " + shard.id() + " cannot hand over its latest values yet.");
-}
-Listing listing = values.listing();
-Gap gap = values.isReleased() ? new Gap(end, Keeping.of(context.catalog(), values.table()).accepted()) : listing == null ? null : listing.gap();
-return reader.read(shard, new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), List.of()))
-.thenApply(rows -> new ExportedValues(rows, gap));
-}));
-}
+    private CompletableFuture<ExportedValues> export(Shard shard, ExportValues request) {
+        long end = request.after().stamp();
+        TableValues values =
+                new TableValues(shard, PartitionIds.table(request.after().partition()));
+        return (mayExport(values, request) ? reader.awaitFlush(values, end) : completedFuture(false))
+                .thenCompose(waited -> reader.inTurn(() -> {
+                    if (!mayExport(values, request) || !values.reach(end)) {
+                        throw new BraidException(
+                                ErrorCode.BUSY, "Shard " + shard.id() + " cannot hand over its latest values yet.");
+                    }
+                    Listing listing = values.listing();
+                    Gap gap = values.isReleased()
+                            ? new Gap(
+                                    end,
+                                    Keeping.of(context.catalog(), values.table())
+                                            .accepted())
+                            : listing == null ? null : listing.gap();
+                    return reader.read(
+                                    shard,
+                                    new SnapshotScan.Query(
+                                            values.files(), request.after(), request.endPartition(), List.of()))
+                            .thenApply(rows -> new ExportedValues(rows, gap));
+                }));
+    }
 
-/** The map would not show the end, since a deposed leader's log may be behind it. */
-private boolean mayExport(TableValues values, ExportValues request) {
-Catalog catalog = context.catalog();
-return values.shard().span().hasEndedInLog() && values.areKept(catalog) && !values.areDiscarded(catalog)
-&& Keeping.of(catalog, values.table()).discarded() == request.discarded();
-}
+    /** The map would not show the end, since a deposed leader's log may be behind it. */
+    private boolean mayExport(TableValues values, ExportValues request) {
+        Catalog catalog = context.catalog();
+        return values.shard().span().hasEndedInLog()
+                && values.areKept(catalog)
+                && !values.areDiscarded(catalog)
+                && Keeping.of(catalog, values.table()).discarded() == request.discarded();
+    }
 
-private static boolean isReserved(TableValues values, long point) {
-return values.points().contains(point) && !values.isReleased();
-}
+    private static boolean isReserved(TableValues values, long point) {
+        return values.points().contains(point) && !values.isReleased();
+    }
 
-/** The files are chosen in the same turn of the loop in which they are found to have all that the snapshot needs. */
+    /** The files are chosen in the same turn of the loop in which they are found to have all that the snapshot needs. */
     private CompletableFuture<SnapshotRows> scan(TableValues values, ReadSnapshot request) {
         long point = request.after().stamp();
         if (!isReserved(values, point)) {
@@ -191,18 +209,18 @@ return values.points().contains(point) && !values.isReleased();
     }
 
     /**
- * A snapshot has expired only if something shows that. A stamp below the shard's beginning does not: its predecessors end at different
- * stamps, and the first one's slots are this shard's from there on.
- */
-private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, long point) {
+     * A snapshot has expired only if something shows that. A stamp below the shard's beginning does not: its predecessors end at different
+     * stamps, and the first one's slots are this shard's from there on.
+     */
+    private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, long point) {
         Catalog catalog = context.catalog();
         return values.lastTrimmed()
                 .thenCompose(trimmed -> catalog.refresh().thenCompose(fresh -> {
                     boolean isGivenUp = (point < trimmed && trimmed > values.inheritedThrough())
-|| point < Keeping.of(catalog, values.table()).discarded()
-|| values.isReleased()
-|| catalog.shardMap().standsIn(values.shard().id(), point);
-if (catalog.droppedTables().contains(values.table())) {
+                            || point < Keeping.of(catalog, values.table()).discarded()
+                            || values.isReleased()
+                            || catalog.shardMap().standsIn(values.shard().id(), point);
+                    if (catalog.droppedTables().contains(values.table())) {
                         return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
                     }
                     return Futures.refused(
@@ -241,7 +259,9 @@ if (catalog.droppedTables().contains(values.table())) {
         boolean mayHaveUnnotedGap =
                 values.listing() == null && Keeping.of(catalog, values.table()).accepted() == 0;
         CompletableFuture<Long> lost = mayHaveUnnotedGap
-                ? values.lastTrimmed().thenApply(last -> values.listing() == null && last > values.inheritedThrough() ? last : Stamps.NONE)
+                ? values.lastTrimmed()
+                        .thenApply(last ->
+                                values.listing() == null && last > values.inheritedThrough() ? last : Stamps.NONE)
                 : completedFuture(gap == null ? Stamps.NONE : gap.through());
         return lost.thenAccept(through -> {
             if (through != Stamps.NONE) {

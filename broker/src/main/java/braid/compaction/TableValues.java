@@ -1,23 +1,22 @@
 package braid.compaction;
 
-import braid.model.ShardRange;
-import braid.history.StoredFile;
-import braid.model.TableStamps;
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.compaction.CompactionProtocol.RequireValues;
+import braid.history.StoredFile;
 import braid.host.Loop;
 import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.model.TableStamps;
 import braid.peer.Peers;
 import braid.shard.Registers;
 import braid.shard.Shard;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -64,11 +64,11 @@ public record TableValues(Shard shard, int table) {
             long discarded,
             @Nullable Gap gap) {
         /** Returns whether this is what an ended shard lists once its successors have taken over. It never compacts the table again. */
-boolean isReleased() {
-return through == Long.MAX_VALUE;
-}
+        boolean isReleased() {
+            return through == Long.MAX_VALUE;
+        }
 
-Listing with(Gap newer) {
+        Listing with(Gap newer) {
             return new Listing(files, through, discarded, newer);
         }
 
@@ -147,14 +147,16 @@ Listing with(Gap newer) {
                 .orElse(Stamps.NONE);
     }
 
-/** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
+    /** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
     public static boolean allowTrim(Shard shard, Catalog catalog, TableStamps through) {
         return blocking(shard, catalog, through).findAny().isEmpty();
     }
 
     /** Returns as much of a trim as can be made now. Full disks may have no room to compact the rest before that. */
     public static TableStamps compactedPartOf(Shard shard, Catalog catalog, TableStamps through) {
-        OptionalLong compacted = blocking(shard, catalog, through).mapToLong(TableValues::through).min();
+        OptionalLong compacted = blocking(shard, catalog, through)
+                .mapToLong(TableValues::through)
+                .min();
         return compacted.isEmpty()
                 ? through
                 : through.atMost(shard.logs().history().endedFiles().stream()
@@ -171,25 +173,25 @@ Listing with(Gap newer) {
     }
 
     /** Returns whether an ended shard has values or snapshots that it has yet to give up. */
-static boolean remainIn(Shard shard) {
-return tablesIn(shard).stream().anyMatch(table -> new TableValues(shard, table).remain());
-}
+    static boolean remainIn(Shard shard) {
+        return tablesIn(shard).stream().anyMatch(table -> new TableValues(shard, table).remain());
+    }
 
-boolean remain() {
-return (listing() != null && !isReleased()) || !points().equals(SnapshotPoints.NONE);
-}
+    boolean remain() {
+        return (listing() != null && !isReleased()) || !points().equals(SnapshotPoints.NONE);
+    }
 
-boolean isReleased() {
-Listing listing = listing();
-return listing != null && listing.isReleased();
-}
+    boolean isReleased() {
+        Listing listing = listing();
+        return listing != null && listing.isReleased();
+    }
 
-/** Returns the stamp up to which the shard's partitions had their changes in other shards, or 0. */
-long inheritedThrough() {
-return shard.span().predecessors().stream().mapToLong(ShardRange::until).reduce(Stamps.NONE, Math::max);
-}
+    /** Returns the stamp up to which the shard's partitions had their changes in other shards, or 0. */
+    long inheritedThrough() {
+        return shard.span().predecessors().stream().mapToLong(ShardRange::until).reduce(Stamps.NONE, Math::max);
+    }
 
-String nameIn(Catalog catalog) {
+    String nameIn(Catalog catalog) {
         Table known = catalog.table(table);
         return known == null ? "number " + table : known.name();
     }
@@ -300,16 +302,16 @@ String nameIn(Catalog catalog) {
     }
 
     /** Gives up the files and snapshots of an ended shard. */
-List<Registers.Put> toPassOn(long discarded) {
-return List.of(
-toSet(new Listing(List.of(), Long.MAX_VALUE, discarded, null)),
-toSet(SnapshotPoints.NONE),
-toRelease(Lane.FLUSH, Registers.Put.ANY),
-toRelease(Lane.MERGE, Registers.Put.ANY),
-toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
-}
+    List<Registers.Put> toPassOn(long discarded) {
+        return List.of(
+                toSet(new Listing(List.of(), Long.MAX_VALUE, discarded, null)),
+                toSet(SnapshotPoints.NONE),
+                toRelease(Lane.FLUSH, Registers.Put.ANY),
+                toRelease(Lane.MERGE, Registers.Put.ANY),
+                toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
+    }
 
-Registers.Put toUnlist() {
+    Registers.Put toUnlist() {
         return new Registers.Put(keyOf("files"), versionOf("files"), null);
     }
 

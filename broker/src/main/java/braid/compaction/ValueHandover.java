@@ -1,7 +1,5 @@
 package braid.compaction;
 
-import java.util.Optional;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -21,7 +19,6 @@ import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.ShardRange;
-import braid.model.Stamps;
 import braid.model.Table;
 import braid.peer.Leaders;
 import braid.shard.Shard;
@@ -31,9 +28,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Passes latest values on when a {@link RangeMove} has ended a shard. A successor's first file of a table is a snapshot of its
@@ -57,8 +54,6 @@ final class ValueHandover {
         this.leaders = leaders;
     }
 
-
-
     /** Answers an ended shard's question. */
     static CompletableFuture<ImportState> stateOf(TableValues values) {
         Shard shard = values.shard();
@@ -67,8 +62,9 @@ final class ValueHandover {
                 && (listing != null || shard.logs().lastStampOf(values.table()) == 0);
         // A trim of files that have only other tables' changes says nothing of this table's retention.
         return values.lastTrimmed()
-                .thenApply(lastTrimmed -> new ImportState(isDone, lastTrimmed > values.inheritedThrough() || values.isReleased()));
-}
+                .thenApply(lastTrimmed ->
+                        new ImportState(isDone, lastTrimmed > values.inheritedThrough() || values.isReleased()));
+    }
 
     /**
      * Hands over, in order, the rows that a successor inherits, and returns the gap that it inherits with them. Fails with {@code CURSOR_EXPIRED}
@@ -78,18 +74,17 @@ final class ValueHandover {
         return catalog.refresh().thenCompose(fresh -> {
             ArrayDeque<Share> left = sharesOf(values);
             long discarded = Keeping.of(catalog, values.table()).discarded();
-            
+
             List<Gap> gaps = new ArrayList<>();
             return Steps.repeat(loop, left, ArrayDeque::isEmpty, same -> {
                         Share share = left.remove();
-                        return leaders.call(new ExportValues(
-                                        share.shard, discarded, share.after, share.endPartition))
+                        return leaders.call(new ExportValues(share.shard, discarded, share.after, share.endPartition))
                                 .thenCompose(exported -> {
                                     Position reached = exported.rows().reached();
                                     if (reached != null) {
                                         left.addFirst(new Share(share.shard, reached, share.endPartition));
                                     } else if (exported.gap() != null) {
-gaps.add(exported.gap());
+                                        gaps.add(exported.gap());
                                     }
                                     return use.apply(exported.rows().pieces()).thenApply(used -> left);
                                 });
@@ -98,8 +93,6 @@ gaps.add(exported.gap());
         });
     }
 
-
-
     /** Has an ended shard give up a table's files, if its successors have the values and no snapshot needs them here. */
     CompletableFuture<Boolean> releaseIfDue(TableValues values, RangeMove move) {
         return Futures.all(move.successors().stream()
@@ -107,13 +100,18 @@ gaps.add(exported.gap());
                         .toList())
                 .thenCompose(states -> {
                     long last = values.shard().logs().lastStampOf(values.table());
-boolean isPastRetention = states.stream().anyMatch(ImportState::hasTrimmedSince)
-|| hasEndedARetentionAgo(values)
-|| (last > values.inheritedThrough() && values.trimmedThrough() >= last && values.points().from(last).equals(SnapshotPoints.NONE));
-return isPastRetention && states.stream().allMatch(ImportState::isDone)
-? values.shard().update(values.toPassOn(Keeping.of(catalog, values.table()).discarded())).thenApply(stamp -> true)
-: completedFuture(false);
-});
+                    boolean isPastRetention = states.stream().anyMatch(ImportState::hasTrimmedSince)
+                            || hasEndedARetentionAgo(values)
+                            || (last > values.inheritedThrough()
+                                    && values.trimmedThrough() >= last
+                                    && values.points().from(last).equals(SnapshotPoints.NONE));
+                    return isPastRetention && states.stream().allMatch(ImportState::isDone)
+                            ? values.shard()
+                                    .update(values.toPassOn(
+                                            Keeping.of(catalog, values.table()).discarded()))
+                                    .thenApply(stamp -> true)
+                            : completedFuture(false);
+                });
     }
 
     /** An idle table has no trim that would show it. */
@@ -136,8 +134,7 @@ return isPastRetention && states.stream().allMatch(ImportState::isDone)
                 throw new BraidException(ErrorCode.CURSOR_EXPIRED, "Shard " + ended.shard() + " has been retired.");
             }
             if (ended.overlaps(own.from(), own.to())) {
-                long[] bounds = table.partitionsIn(
-                                Math.max(own.from(), ended.from()), Math.min(own.to(), ended.to()))
+                long[] bounds = table.partitionsIn(Math.max(own.from(), ended.from()), Math.min(own.to(), ended.to()))
                         .bounds();
                 for (int i = 0; i < bounds.length; i += 2) {
                     shares.add(new Share(ended.shard(), new Position(ended.until(), bounds[i], 0), bounds[i + 1]));

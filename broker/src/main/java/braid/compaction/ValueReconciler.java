@@ -102,11 +102,11 @@ final class ValueReconciler implements Shards.Observer {
     }
 
     @Override
-public boolean hasRemains(Shard shard) {
-return TableValues.remainIn(shard);
-}
+    public boolean hasRemains(Shard shard) {
+        return TableValues.remainIn(shard);
+    }
 
-@Override
+    @Override
     public boolean hasDamage(Shard shard) {
         return lackingSince.entrySet().stream()
                 .filter(lack -> lack.getKey().shard() == shard.id())

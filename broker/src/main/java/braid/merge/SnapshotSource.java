@@ -1,6 +1,5 @@
 package braid.merge;
 
-import braid.shard.MoveProtocol.ReadCursorEpoch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,6 +17,7 @@ import braid.model.Position;
 import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
+import braid.shard.MoveProtocol.ReadCursorEpoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,7 +121,8 @@ final class SnapshotSource implements PageSource {
             }
             asked.add(context.leaders()
                     .call(new ReadCursorEpoch(shard, point, point))
-                    .thenAccept(epoch -> epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
+                    .thenAccept(epoch ->
+                            epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
         });
         ranges.stream()
                 .filter(range -> position.isBefore(point, range.end, 0))

@@ -180,9 +180,9 @@ final class TrimProposer {
                 median(shard, wish, Wish::oldThrough), median(shard, wish, Wish::lapsedThrough), shard, rules);
         TableStamps through = inEndedFiles(shard, agreed.old().max(wish.excessThrough()));
         if (!through.beyond(manifest.trims()).equals(TableStamps.NONE)) {
-pending(shard, TableValues.compactedPartOf(shard, context.catalog(), through));
-}
-pending(shard, through);
+            pending(shard, TableValues.compactedPartOf(shard, context.catalog(), through));
+        }
+        pending(shard, through);
         PendingTrim due = pendingTrims.stream()
                 .filter(pending -> now >= pending.atMicros && isCompacted(shard, pending.through))
                 .reduce((first, later) -> later)

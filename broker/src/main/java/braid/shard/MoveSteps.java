@@ -205,7 +205,8 @@ public final class MoveSteps {
 
     private Remains remainsOf(Shard shard) {
         return new Remains(!shard.span().hasEnded()
-                || shard.logs().retainedTables(PartitionSet.ALL).findAny().isPresent() || shards.hasRemains(shard));
+                || shard.logs().retainedTables(PartitionSet.ALL).findAny().isPresent()
+                || shards.hasRemains(shard));
     }
 
     private void repair(Shard shard) {

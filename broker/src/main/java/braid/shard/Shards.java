@@ -85,11 +85,11 @@ public final class Shards {
         }
 
         /** Returns whether an ended shard still has something, besides its changes, that readers or its successors may want. */
-default boolean hasRemains(Shard shard) {
-return false;
-}
+        default boolean hasRemains(Shard shard) {
+            return false;
+        }
 
-/** Returns whether a lack is more than a new file on its way. */
+        /** Returns whether a lack is more than a new file on its way. */
         default boolean hasDamage(Shard shard) {
             return false;
         }
@@ -295,10 +295,10 @@ return false;
     }
 
     boolean hasRemains(Shard shard) {
-return observers.stream().anyMatch(observer -> observer.hasRemains(shard));
-}
+        return observers.stream().anyMatch(observer -> observer.hasRemains(shard));
+    }
 
-CompletableFuture<?> fetchNamedFiles(Shard shard) {
+    CompletableFuture<?> fetchNamedFiles(Shard shard) {
         return CompletableFuture.allOf(
                 observers.stream().map(observer -> observer.fetchFiles(shard)).toArray(CompletableFuture<?>[]::new));
     }

@@ -1,8 +1,7 @@
 package braid.monitor;
 
-import braid.catalog.Keeping;
-import java.util.Set;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Keeping;
 import braid.model.Feed;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,10 +28,10 @@ final class Traffic {
     final int cellPartitions;
     private final List<Seen> nodes;
     private final List<Feed> feeds;
-private final Set<Integer> kept;
+    private final Set<Integer> kept;
 
     private Traffic(List<Seen> nodes, List<Feed> feeds, Set<Integer> kept, int cellPartitions) {
-this.kept = kept;
+        this.kept = kept;
         this.nodes = nodes;
         this.feeds = feeds;
         this.cellPartitions = cellPartitions;
@@ -100,7 +100,8 @@ this.kept = kept;
                 partitions,
                 tallies.stream().mapToLong(Tally::busyPartitions).sum(),
                 busy,
-                Arrays.stream(busy).mapToLong(cell -> rates[cell]).toArray(), kept.contains(table.id()));
+                Arrays.stream(busy).mapToLong(cell -> rates[cell]).toArray(),
+                kept.contains(table.id()));
     }
 
     /** During a resize, another node's copy of the catalog may have more streams than this one's. */

@@ -105,8 +105,6 @@ public final class RangeMover {
         editor.whileLeading(SWEEP_MICROS, this::findUnusedNumbers);
     }
 
-
-
     boolean isMoving() {
         return !catalog.all(RangeMove.UNDER_WAY, "").isEmpty();
     }

@@ -134,7 +134,7 @@ public final class ReplicaAssigner {
         Function<List<Holding>, PlacementPlanner> planner =
                 some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled);
         Worker worker = context.host().worker(PlacementPlanner.WORKER);
-        if (!context.config().tuning().moves().areOn() ) {
+        if (!context.config().tuning().moves().areOn()) {
             return worker.submit(
                     () -> new Plan(members, holdings, planner.apply(holdings).plan(), List.of()));
         }

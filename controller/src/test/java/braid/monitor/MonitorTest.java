@@ -67,11 +67,11 @@ final class MonitorTest {
                 .tables()
                 .get(0);
         ward.world.await(ward.client.admin().keepLatest("wide"));
-ward.world.await(ward.client.writer().put("wide", "key", "v"));
+        ward.world.await(ward.client.writer().put("wide", "key", "v"));
 
         Overview overview = ward.ask(new GetOverview());
         assertThat(overview.cellPartitions()).isEqualTo(4);
-assertThat(overview.tables()).extracting(table -> table.keepsLatest()).containsExactly(false, true);
+        assertThat(overview.tables()).extracting(table -> table.keepsLatest()).containsExactly(false, true);
         assertThat(overview.tables().get(1).busyPartitions()).isEqualTo(1);
         assertThat(overview.tables().get(1).cells()).containsExactly(wide.partitionOf(Bytes.utf8("key")) / 4);
     }

@@ -121,7 +121,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
     public record NodeLoad(int node, long rate, long freeBytes) {}
 
     /** A table's busy cells, in rising order, and their rates. */
-    public record TableMap(String name, int partitions, long busyPartitions, int[] cells, long[] rates, boolean keepsLatest) {}
+    public record TableMap(
+            String name, int partitions, long busyPartitions, int[] cells, long[] rates, boolean keepsLatest) {}
 
     /** The rate of each stream of a table or feed. */
     public record FeedRates(String name, boolean table, long[] rates) {}

@@ -13,11 +13,11 @@ public final class CheckedPages {
     static final int PAGE_BYTES = STORED_PAGE_BYTES - Integer.BYTES;
 
     /** Each load opens the file, so it takes a few blocks at once. */
-private static final int LEAST_PAGES_A_LOAD = 4;
+    private static final int LEAST_PAGES_A_LOAD = 4;
 
-private final Disk disk;
+    private final Disk disk;
     private final ValueFile file;
-private byte[] buffer = Bytes.EMPTY.array();
+    private byte[] buffer = Bytes.EMPTY.array();
     private Bytes loaded = Bytes.EMPTY;
     private long loadedAt;
 
@@ -28,18 +28,18 @@ private byte[] buffer = Bytes.EMPTY.array();
 
     /** Returns stored pages from an offset at which one begins: so many, or as far as they are there and sound. */
     public static Bytes readSound(Disk disk, ValueFile file, long offset, int pages) {
-return readSound(disk, file, offset, pages, Bytes.EMPTY.array());
-}
+        return readSound(disk, file, offset, pages, Bytes.EMPTY.array());
+    }
 
-/** Does the same in a buffer, if that is large enough. */
-private static Bytes readSound(Disk disk, ValueFile file, long offset, int pages, byte[] buffer) {
-try (Disk.File open = disk.open(file.name().finished())) {
+    /** Does the same in a buffer, if that is large enough. */
+    private static Bytes readSound(Disk disk, ValueFile file, long offset, int pages, byte[] buffer) {
+        try (Disk.File open = disk.open(file.name().finished())) {
             long left = Math.min(open.size(), file.bytes()) - offset;
             int length = (int) Math.max(0, Math.min(left, (long) pages * STORED_PAGE_BYTES));
-byte[] stored = buffer.length >= length ? buffer : new byte[length];
-open.read(offset, stored, 0, length);
-return soundPartOf(new Bytes(stored, 0, length), file, offset);
-} catch (IOException unreadable) {
+            byte[] stored = buffer.length >= length ? buffer : new byte[length];
+            open.read(offset, stored, 0, length);
+            return soundPartOf(new Bytes(stored, 0, length), file, offset);
+        } catch (IOException unreadable) {
             return pages > 1 ? readSound(disk, file, offset, 1, buffer) : Bytes.EMPTY;
         }
     }
@@ -88,12 +88,12 @@ return soundPartOf(new Bytes(stored, 0, length), file, offset);
     private void load(long firstPage, long endPage) {
         long offset = firstPage * STORED_PAGE_BYTES;
         loaded = Bytes.EMPTY;
-Bytes stored = readSound(disk, file, offset, (int) Math.max(LEAST_PAGES_A_LOAD, endPage - firstPage), buffer);
+        Bytes stored = readSound(disk, file, offset, (int) Math.max(LEAST_PAGES_A_LOAD, endPage - firstPage), buffer);
         if (offset + stored.length() < Math.min(file.bytes(), endPage * STORED_PAGE_BYTES)) {
             throw new DamagedValuesException(file, offset + stored.length());
         }
         buffer = stored.array();
-int length = 0;
+        int length = 0;
         for (int from = 0; from < stored.length(); from += STORED_PAGE_BYTES) {
             int content = Math.min(STORED_PAGE_BYTES, stored.length() - from) - Integer.BYTES;
             System.arraycopy(stored.array(), from, stored.array(), length, content);

@@ -1,11 +1,11 @@
 package braid.latest;
 
-import java.util.ArrayList;
 import braid.host.Disk;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,9 +22,9 @@ public final class SnapshotScan {
     private static final int MOST_ROWS_A_READ = 1 << 16;
 
     /** Up to about this size, a piece is compressed without a buffer of its own. Garbage slows a snapshot, since its pace falls with each pause. */
-private static final int PIECE_BYTES = 112 << 10;
+    private static final int PIECE_BYTES = 112 << 10;
 
-/** A read that is not resumed within so many others is taken for abandoned. */
+    /** A read that is not resumed within so many others is taken for abandoned. */
     private static final int PATIENCE_READS = 64;
 
     /**
@@ -68,9 +68,9 @@ private static final int PIECE_BYTES = 112 << 10;
         long partition = 0;
         long sequence = 0;
         List<Piece> pieces = new ArrayList<>();
-int indexBytes = Math.min(maxBytes, PIECE_BYTES) / 12;
-Piece.Builder piece = new Piece.Builder(indexBytes);
-long bytes = 0;
+        int indexBytes = Math.min(maxBytes, PIECE_BYTES) / 12;
+        Piece.Builder piece = new Piece.Builder(indexBytes);
+        long bytes = 0;
         body.clear();
         for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
             Rows row = rows.row();
@@ -81,16 +81,16 @@ long bytes = 0;
                 row.writeKey(body);
                 row.writeSections(body);
                 piece.add(point, partition, sequence, 1, body.size() - start);
-bytes += body.size() - start;
-if (body.size() >= PIECE_BYTES) {
-pieces.add(finish(piece));
-piece = new Piece.Builder(indexBytes);
-}
+                bytes += body.size() - start;
+                if (body.size() >= PIECE_BYTES) {
+                    pieces.add(finish(piece));
+                    piece = new Piece.Builder(indexBytes);
+                }
             }
         }
         if (body.size() > 0) {
-pieces.add(finish(piece));
-}
+            pieces.add(finish(piece));
+        }
         if (!rows.hasRow()) {
             return new Found(pieces, null);
         }
@@ -99,11 +99,11 @@ pieces.add(finish(piece));
         return new Found(pieces, reached);
     }
 
-private Piece finish(Piece.Builder piece) {
-Piece finished = piece.build(body.view()).compressedForSending();
-body.clear();
-return finished;
-}
+    private Piece finish(Piece.Builder piece) {
+        Piece finished = piece.build(body.view()).compressedForSending();
+        body.clear();
+        return finished;
+    }
 
     private ResolvedRows resume(Query query) {
         reads++;

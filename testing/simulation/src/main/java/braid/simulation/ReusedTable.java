@@ -59,10 +59,10 @@ final class ReusedTable {
     }
 
     int oldId() {
-return old.id();
-}
+        return old.id();
+    }
 
-void writeSome() {
+    void writeSome() {
         for (int i = 0; i < BURST; i++) {
             if (step == null) {
                 var unused = writeOld();

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.stream.Stream;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -32,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +62,8 @@ final class ShortLivedTables implements Readers {
     private final TableRetention retention;
     private final Feed mixed;
     private final ReusedTable drafts;
-private final boolean keepValues;
-private final Consumer<String> log;
+    private final boolean keepValues;
+    private final Consumer<String> log;
     private final MarkedValues passing;
     private final MarkedValues lasting;
     private final List<Sent> sent = new ArrayList<>();
@@ -96,12 +96,12 @@ private final Consumer<String> log;
         cluster.world.await(keepingAll.createTable("invoices", 6));
         this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
         this.mixed = cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
-this.log = log;
-this.keepValues = random.nextBoolean();
-log.accept("the short-lived tables keep " + (keepValues ? "latest values" : "changes"));
-for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
-cluster.world.await(admin.keepLatest(table));
-}
+        this.log = log;
+        this.keepValues = random.nextBoolean();
+        log.accept("the short-lived tables keep " + (keepValues ? "latest values" : "changes"));
+        for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
+            cluster.world.await(admin.keepLatest(table));
+        }
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
@@ -145,7 +145,7 @@ cluster.world.await(admin.keepLatest(table));
     @Override
     public void disturb() {
         if (readers.size() < MOST_READERS && random.nextBoolean()) {
-readers.add(new MixedReader(keepValues && random.nextBoolean()));
+            readers.add(new MixedReader(keepValues && random.nextBoolean()));
         } else if (!readers.isEmpty() && !settled) {
             MixedReader reader = cluster.pick(readers);
             reader.stalled = !reader.stalled;
@@ -193,20 +193,24 @@ readers.add(new MixedReader(keepValues && random.nextBoolean()));
         check(
                 !last.ended || retention.limitsSize() || cluster.history.loss() != null,
                 "A reader expired though nothing was left to trim");
-if (keepValues) {
-verifySnapshot();
-}
-}
+        if (keepValues) {
+            verifySnapshot();
+        }
+    }
 
-/** Trims may go on for a moment, and expire the first attempts. */
-private void verifySnapshot() {
-MixedReader[] last = {new MixedReader(true)};
-cluster.await("a last snapshot of the mixed feed", () -> {
- if (last[0].ended && !last[0].isIncomplete) {
- last[0] = new MixedReader(true);
- }
- return last[0].isIncomplete || (last[0].reader != null && last[0].lacking().isEmpty());
-}, () -> "it lacks " + last[0].lacking());
+    /** Trims may go on for a moment, and expire the first attempts. */
+    private void verifySnapshot() {
+        MixedReader[] last = {new MixedReader(true)};
+        cluster.await(
+                "a last snapshot of the mixed feed",
+                () -> {
+                    if (last[0].ended && !last[0].isIncomplete) {
+                        last[0] = new MixedReader(true);
+                    }
+                    return last[0].isIncomplete
+                            || (last[0].reader != null && last[0].lacking().isEmpty());
+                },
+                () -> "it lacks " + last[0].lacking());
     }
 
     @Override
@@ -232,7 +236,9 @@ cluster.await("a last snapshot of the mixed feed", () -> {
                 .skip(1)
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
-                        .flatMap(node -> Stream.concat(passing.filesOn(node.host.disk(), "history." + shard + ".").stream(), node.host.disk().list("latest." + shard + "." + drafts.oldId() + ".").stream())
+                        .flatMap(node -> Stream.concat(
+                                        passing.filesOn(node.host.disk(), "history." + shard + ".").stream(),
+                                        node.host.disk().list("latest." + shard + "." + drafts.oldId() + ".").stream())
                                 .map(file -> node.name() + "/" + file)))
                 .toList();
     }
@@ -252,13 +258,14 @@ cluster.await("a last snapshot of the mixed feed", () -> {
         private int sentBefore = Integer.MAX_VALUE;
         private boolean stalled;
         private final boolean isOfSnapshot;
-private boolean ended;
-private boolean isIncomplete;
+        private boolean ended;
+        private boolean isIncomplete;
 
-MixedReader(boolean isOfSnapshot) {
-this.isOfSnapshot = isOfSnapshot;
-            ReadOptions options =
-                    ReadOptions.feed("mixed").from(isOfSnapshot ? Start.snapshot() : Start.earliest()).bufferBytes(1_000);
+        MixedReader(boolean isOfSnapshot) {
+            this.isOfSnapshot = isOfSnapshot;
+            ReadOptions options = ReadOptions.feed("mixed")
+                    .from(isOfSnapshot ? Start.snapshot() : Start.earliest())
+                    .bufferBytes(1_000);
             Futures.whenDone(
                     host.loop(),
                     client.openReader(random.nextBoolean() ? options : options.wholeFeed()),
@@ -268,7 +275,10 @@ this.isOfSnapshot = isOfSnapshot;
                         opened.onReady(this::readOn);
                     },
                     refusal -> {
-                        check(isIncomplete(refusal) || refusal.isRetryable(), "The mixed feed could not be opened", refusal);
+                        check(
+                                isIncomplete(refusal) || refusal.isRetryable(),
+                                "The mixed feed could not be opened",
+                                refusal);
                         ended = true;
                     });
         }
@@ -280,7 +290,9 @@ this.isOfSnapshot = isOfSnapshot;
                 }
             } catch (BraidException refusal) {
                 check(
-                        isIncomplete(refusal) || refusal.code() == ErrorCode.CURSOR_EXPIRED || (refusal.code() == ErrorCode.CURSOR_UNSAFE && cluster.history.loss() != null),
+                        isIncomplete(refusal)
+                                || refusal.code() == ErrorCode.CURSOR_EXPIRED
+                                || (refusal.code() == ErrorCode.CURSOR_UNSAFE && cluster.history.loss() != null),
                         "A reader of the mixed feed failed",
                         refusal);
                 ended = true;
@@ -288,14 +300,14 @@ this.isOfSnapshot = isOfSnapshot;
         }
 
         private boolean isIncomplete(BraidException refusal) {
-isIncomplete = isOfSnapshot && refusal.code() == ErrorCode.CONFLICT && cluster.history.loss() != null;
-if (isIncomplete) {
-log.accept(refusal.getMessage());
-}
-return isIncomplete;
-}
+            isIncomplete = isOfSnapshot && refusal.code() == ErrorCode.CONFLICT && cluster.history.loss() != null;
+            if (isIncomplete) {
+                log.accept(refusal.getMessage());
+            }
+            return isIncomplete;
+        }
 
-List<String> lacking() {
+        List<String> lacking() {
             return IntStream.range(firstSafe, ended ? 0 : sent.size())
                     .filter(i -> i >= sentBefore || sent.get(i).table.equals("invoices"))
                     .mapToObj(sent::get)
@@ -311,7 +323,9 @@ List<String> lacking() {
                     || (last == null && change.table().equals("clicks") && !isOfSnapshot)
                     || (change.sequence() > before
                             && cluster.history.mayLackNumbers(
-                                    slotOf(change), last == null || last.isInSnapshot() ? 0 : last.stamp(), change.stamp()));
+                                    slotOf(change),
+                                    last == null || last.isInSnapshot() ? 0 : last.stamp(),
+                                    change.stamp()));
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(

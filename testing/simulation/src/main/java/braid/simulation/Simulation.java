@@ -96,8 +96,7 @@ public final class Simulation {
                 : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
-        SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients)
-                : null;
+        SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
         Traffic traffic = new Traffic(cluster, tables, clients);
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
         browsers.forEach(browser -> clients.add(browser.host));

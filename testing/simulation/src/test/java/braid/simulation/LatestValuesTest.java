@@ -1,20 +1,16 @@
 package braid.simulation;
 
-import braid.shard.MoveProtocol;
-import braid.model.Table;
-import braid.catalog.RangeMove;
-import braid.model.Limits;
-import braid.wire.Bytes;
-import braid.client.NamedWriter;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.catalog.RangeMove;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
+import braid.client.NamedWriter;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
@@ -24,12 +20,16 @@ import braid.latest.ValueFile;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.Table;
 import braid.model.TableRetention;
 import braid.model.View;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.MonitorProtocol.Ailment;
+import braid.shard.MoveProtocol;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -335,35 +335,43 @@ final class LatestValuesTest extends Story {
         assertThat(snapshot()).isEqualTo(source);
     }
 
-@Test
-void aSnapshotThatARestoreHasLostIsUnsafeAlsoBetweenTheEndsOfMergedShards() {
-startKeeping(3);
-changeKeys(200);
-network.intercept((from, to, envelope, wire) -> {
-if (!(envelope.message() instanceof MoveProtocol.EndShard end && end.shard() == 1)) {
-wire.accept(envelope, 0);
-}
-});
-RangeMoves.start(cluster, List.of(0, 1), List.of(new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
-await(() -> SimCluster.shardOn(leaderOf(0), 0).span().hasEndedInLog());
-pass(1);
-var copies = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
-network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
-await(() -> RangeMoves.areDone(cluster));
-Cursor start;
-try (Reader reader = world.await(cluster.operator.openReader(
-ReadOptions.feed("orders").partition(0).from(Start.snapshot())))) {
-start = reader.start().get(0);
-}
+    @Test
+    void aSnapshotThatARestoreHasLostIsUnsafeAlsoBetweenTheEndsOfMergedShards() {
+        startKeeping(3);
+        changeKeys(200);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof MoveProtocol.EndShard end && end.shard() == 1)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        RangeMoves.start(
+                cluster,
+                List.of(0, 1),
+                List.of(new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
+        await(() -> SimCluster.shardOn(leaderOf(0), 0).span().hasEndedInLog());
+        pass(1);
+        var copies = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+        await(() -> RangeMoves.areDone(cluster));
+        Cursor start;
+        try (Reader reader = world.await(cluster.operator.openReader(
+                ReadOptions.feed("orders").partition(0).from(Start.snapshot())))) {
+            start = reader.start().get(0);
+        }
 
-restore(copies, Duration.ZERO);
-await(() -> RangeMoves.areDone(cluster));
+        restore(copies, Duration.ZERO);
+        await(() -> RangeMoves.areDone(cluster));
 
-assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("orders").partition(0).from(Start.after(start)).untilNow()));
-assertThat(snapshot()).isEqualTo(source);
-}
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(ReadOptions.feed("orders")
+                        .partition(0)
+                        .from(Start.after(start))
+                        .untilNow()));
+        assertThat(snapshot()).isEqualTo(source);
+    }
 
-@Test
+    @Test
     void aShardWhoseNewFilesAreLostGoesOnFromAReplicasEarlierOnes() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(100)), SMALL), 16, 1);
         world.await(cluster.operator.admin().keepLatest("orders"));
@@ -530,7 +538,7 @@ assertThat(snapshot()).isEqualTo(source);
         NamedWriter blobs = world.await(cluster.operator.openNamedWriter("blobs"));
         List<Bytes> values = new ArrayList<>();
         for (int i = 0; i < 2; i++) {
-byte[] value = new byte[Limits.NAMED_VALUE_BYTES];
+            byte[] value = new byte[Limits.NAMED_VALUE_BYTES];
             world.random().nextBytes(value);
             values.add(Bytes.of(value));
             blobs.put("blobs", Bytes.utf8("key" + i), values.get(i), Bytes.utf8("" + i));
@@ -550,20 +558,23 @@ byte[] value = new byte[Limits.NAMED_VALUE_BYTES];
         start(new Plan(3, 1, keeping(Duration.ofDays(1)), SMALL), 16, 1);
         world.await(cluster.operator.admin().keepLatest("orders"));
         changeKeys(4_000);
-pass(5);
+        pass(5);
         network.intercept((from, to, envelope, wire) -> {
             if (!(envelope.message() instanceof CompactionProtocol.CopyValueFile)) {
                 wire.accept(envelope, 0);
             }
         });
         changeKeys(600);
-pass(2);
-cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
         pass(2);
         network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
         long stored = node(0).counter("history_stored_bytes");
 
-        world.await(cluster.operator.admin().previewSettings(Duration.ofSeconds(1), 0L, null).thenCompose(cluster.operator.admin()::changeSettings));
+        world.await(cluster.operator
+                .admin()
+                .previewSettings(Duration.ofSeconds(1), 0L, null)
+                .thenCompose(cluster.operator.admin()::changeSettings));
 
         await(() -> node(0).counter("history_stored_bytes") < stored / 2);
         cluster.nodes.forEach(node -> node.host.disk().makeRoom());
@@ -595,11 +606,11 @@ cluster.nodes.forEach(node -> node.host.disk().fill(0));
     }
 
     private void moveRanges(List<Integer> ending, RangeMove.Successor... successors) {
-RangeMoves.start(cluster, ending, List.of(successors));
-await(() -> RangeMoves.areDone(cluster));
-}
+        RangeMoves.start(cluster, ending, List.of(successors));
+        await(() -> RangeMoves.areDone(cluster));
+    }
 
-private List<Ailment> ailments() {
+    private List<Ailment> ailments() {
         return world.await(cluster.operator.call(new MonitorProtocol.Diagnose())).findings().stream()
                 .map(MonitorProtocol.Finding::ailment)
                 .toList();
