@@ -57,7 +57,20 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | --- | --- | --- | --- |
 | 115, 265, 275 | A Kafka producer that began after the last loss was ended. | Nodes that a recovery had left out returned with a successor that the catalog never had. It elected a leader, which told the catalog of the recoveries of its own abandoned history. | A successor that the catalog lacks reports none. |
 | 420 | A reader never got its `CURSOR_EXPIRED`. | At a shard's end a flow has no epoch, so the leaders are asked. The flow passed an empty stretch and failed before they answered, and the next flow asked again, for ever. | The late answer serves for the next flow. |
+| 692 | The controller never came to rest. | The evening out of shards and the repair of replicas undid each other. | Mended in the controller. |
+| 725 | A kafka-go member with a session of 2 s was expelled again and again. No answer was wrong. | The check of its eight offsets took longer than its session, on a slow network. Ended shards add round trips to each lookup. | **Open.** |
+
+## On real nodes
+
+All on one machine with a load of 100 to 170, so the waits say little.
+
+- `workloads/reshuffles/grow-and-drain.json` grows from 3 to 6 nodes and removes the founders, at 5,000 writes a second. In its first run the live readers were
+  stranded: they knew only the founders. Now a node that is drained has its readers find their relays anew, which also tells them the new addresses. It does so with moves off too.
+  In the second run all 2,124,005 deliveries were right. The longest wait of a live reader was 2.9 s.
+- 22 random splits, merges and moves from the command line, under kcat (idempotent, plain, and to a pinned table) and an HTTP writer that sent each numbered request twice.
+  All 275,600 records came once and in order, and no client saw an error. Offsets were dense, and the same for a live group and a late reader.
+  The hashed table's were also the same after a restart with the switch off.
 
 ## Left out of 27879dc0
 
-The intake's one-commit path, the pushing of new addresses to clients, and sending readers to other relays after a move.
+The intake's one-commit path, and the pushing of new addresses to clients.

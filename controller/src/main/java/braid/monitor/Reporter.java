@@ -104,7 +104,9 @@ final class Reporter {
                     }
                     return new Diagnosis(
                             cluster.nodes().size(),
-                            context.catalog().foundingShards(),
+                            (int) cluster.shards().stream()
+                                    .filter(shard -> shard.shard() != Catalog.SHARD)
+                                    .count(),
                             measured.map(List::size).orElse(0),
                             findings,
                             TenantDoctor.heaviest(seen),

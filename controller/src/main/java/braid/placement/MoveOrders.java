@@ -111,7 +111,7 @@ public final class MoveOrders {
             if (!map.isOpen(shard)) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND,
-                        "Shard %d takes no writes. See 'braid cluster status' for those that do.".formatted(shard));
+                        "Shard %d takes no writes. See 'braid shard list' for those that do.".formatted(shard));
             }
         }
         List<Integer> inOrder =
