@@ -145,7 +145,7 @@ public final class ReplicaAssigner {
         // These have no history left, but still keep groups and intakes.
         List<Holding> retired = holdings.stream()
                 .filter(holding ->
-                        holding.shard() != Catalog.SHARD && catalog.shardMap().range(holding.shard()) == null)
+                        holding.shard() != Catalog.SHARD && holding.shard() < catalog.foundingShards() && catalog.shardMap().range(holding.shard()) == null)
                 .toList();
         return worker.submit(() -> {
             List<Holding> repairs = new PlacementPlanner(
