@@ -19,24 +19,24 @@ class ShardCommandTest {
             shell.run("table", "create", "orders", "--partitions", "1").succeeded();
             shell.run("put", "orders", "key", "before").succeeded();
 
-            assertThat(shell.run("shard", "split", "0").succeeded()).contains("now in shards 4-5");
+            assertThat(shell.run("shard", "split", "0").succeeded()).contains("now in shards 12-13");
             assertThat(shell.run("shard", "list").succeeded())
-                    .containsPattern("4 +open +12.5%")
+                    .containsPattern("12 +open +4.2%")
                     .containsPattern("0 +ended");
             assertThat(shell.run("put", "orders", "key", "between").succeeded()).contains("sequence 2");
             shell.run("shard", "split", "0").failedWith(ErrorCode.NOT_FOUND, "braid shard list");
-            shell.run("shard", "merge", "4", "3").failedWith(ErrorCode.INVALID_ARGUMENT, "neighbours");
-            shell.run("shard", "move", "4", "--nodes", "7").failedWith(ErrorCode.INVALID_ARGUMENT, "nodes");
+            shell.run("shard", "merge", "12", "3").failedWith(ErrorCode.INVALID_ARGUMENT, "neighbours");
+            shell.run("shard", "move", "12", "--nodes", "7").failedWith(ErrorCode.INVALID_ARGUMENT, "nodes");
 
-            assertThat(shell.run("shard", "merge", "4", "5", "1", "2", "3").succeeded())
-                    .contains("now in shard 6");
-            assertThat(shell.run("shard", "move", "6").succeeded()).contains("now in shard 7");
+            assertThat(shell.run("shard", "merge", "12", "13", "1").succeeded())
+                    .contains("now in shard 14");
+            assertThat(shell.run("shard", "move", "14").succeeded()).contains("now in shard 15");
             assertThat(shell.run("put", "orders", "key", "after").succeeded()).contains("sequence 3");
 
             assertThat(shell.run("cluster", "status").succeeded())
-                    .contains("moved shard 0 to shards 4-5: an operator's split");
-            assertThat(shell.run("feed", "show", "orders").succeeded()).containsPattern("0 +1 +7 +orders");
-            assertThat(shell.run("doctor").succeeded()).contains("8 shards");
+                    .contains("moved shard 0 to shards 12-13: an operator's split");
+            assertThat(shell.run("feed", "show", "orders").succeeded()).containsPattern("0 +1 +15 +orders");
+            assertThat(shell.run("doctor").succeeded()).contains("16 shards");
             assertThat(shell.run("tail", "orders", "--from", "earliest", "--until-now")
                             .succeeded())
                     .containsSubsequence("before", "between", "after");
