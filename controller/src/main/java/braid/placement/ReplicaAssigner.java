@@ -144,8 +144,9 @@ public final class ReplicaAssigner {
         Set<Integer> leaving = mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
         // These have no history left, but still keep groups and intakes.
         List<Holding> retired = holdings.stream()
-                .filter(holding ->
-                        holding.shard() != Catalog.SHARD && holding.shard() < catalog.foundingShards() && catalog.shardMap().range(holding.shard()) == null)
+                .filter(holding -> holding.shard() != Catalog.SHARD
+                        && holding.shard() < catalog.foundingShards()
+                        && catalog.shardMap().range(holding.shard()) == null)
                 .toList();
         return worker.submit(() -> {
             List<Holding> repairs = new PlacementPlanner(

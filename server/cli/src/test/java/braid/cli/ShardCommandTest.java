@@ -28,8 +28,7 @@ class ShardCommandTest {
             shell.run("shard", "merge", "12", "3").failedWith(ErrorCode.INVALID_ARGUMENT, "neighbours");
             shell.run("shard", "move", "12", "--nodes", "7").failedWith(ErrorCode.INVALID_ARGUMENT, "nodes");
 
-            assertThat(shell.run("shard", "merge", "12", "13", "1").succeeded())
-                    .contains("now in shard 14");
+            assertThat(shell.run("shard", "merge", "12", "13", "1").succeeded()).contains("now in shard 14");
             assertThat(shell.run("shard", "move", "14").succeeded()).contains("now in shard 15");
             assertThat(shell.run("put", "orders", "key", "after").succeeded()).contains("sequence 3");
 
