@@ -1,5 +1,7 @@
 package braid.latest;
 
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +13,20 @@ import org.jspecify.annotations.Nullable;
  * KeyTable} it takes a part at a time, and for each part goes through the partition's keys in the later sources.
  */
 final class ResolvedRows {
-    private final List<Rows.Source> sources;
+    /** What was found out about some consecutive rows of a partition. */
+record Part(long[] sequences, long[] until) {
+long bytes() {
+return 2L * Long.BYTES * until.length;
+}
+}
+
+private final List<Rows.Source> sources;
     private final KeyTable table;
     private final long endPartition;
     private final MergedRows rows;
 
     /** Null if there is nothing to find out. */
-    private final @Nullable MergedRows ahead;
+    private @Nullable MergedRows ahead;
 
     private long[] until = new long[16];
     private int resolved;
@@ -48,12 +57,33 @@ final class ResolvedRows {
             return rows.row().until;
         }
         if (index == resolved) {
-            resolveMore(ahead);
+            resolveMore(ahead, sequence -> {});
         }
         return until[index];
     }
 
-    void next() {
+    /**
+ * Begins with what an earlier pass over the same sources and partition has found, if that has the present row. Call it first.
+ *
+ * @return what the next pass can begin with, or null if there is nothing to find out
+ */
+@Nullable Part beginWith(@Nullable Part known) {
+if (ahead == null) {
+return null;
+}
+int at = known == null ? -1 : Arrays.binarySearch(known.sequences, row().sequence);
+if (known == null || at < 0) {
+LongStream.Builder sequences = LongStream.builder();
+resolveMore(ahead, sequences);
+return new Part(sequences.build().toArray(), Arrays.copyOf(until, resolved));
+}
+until = Arrays.copyOfRange(known.until, at, known.until.length);
+resolved = until.length;
+ahead = new MergedRows(sources, row().partition, known.sequences[known.sequences.length - 1]);
+return known;
+}
+
+void next() {
         rows.next();
         index++;
     }
@@ -62,7 +92,7 @@ final class ResolvedRows {
         return rows.heldBytes() + (ahead == null ? 0 : ahead.heldBytes()) + (long) Long.BYTES * until.length;
     }
 
-    private void resolveMore(MergedRows keys) {
+    private void resolveMore(MergedRows keys, LongConsumer onSequence) {
         long partition = keys.row().partition;
         int firstSource = keys.source();
         int lastSource = firstSource;
@@ -77,6 +107,7 @@ final class ResolvedRows {
             table.add(keys.row());
             lastSource = keys.source();
             lastSequence = keys.row().sequence;
+onSequence.accept(lastSequence);
         }
         boolean resolvedWithin =
                 firstSource == lastSource && sources.get(firstSource).isResolved();
