@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one rule for routing. A writer with enough for each leader sends to the leaders. Any other sends to one proxy at
+ * The one rule for routing. A writer sends to the leaders if there is only one, or it has enough for each. Any other sends to one proxy at
  * the top of the {@link ProxyTree}, where its batches join those of other writers on their way down.
  *
  * <p>Each level uses as many proxies as the measured load needs, from the front of its branches' helpers. The other
@@ -109,7 +109,7 @@ public final class Router {
         Branch root = tree().root();
         // One that has just enough does not change its way with every reading.
         long enough = (long) root.leaders().size() * WORTH_A_MESSAGE_BYTES / (writer.direct() ? 2 : 1);
-        boolean direct = writer.bytesInATick() >= enough;
+        boolean direct = root.leaders().size() == 1 || writer.bytesInATick() >= enough;
         List<Route> routes = direct
                 ? routesToLeaders()
                 : List.of(new Route(0, addresses(inOrder(proxiesOf(root), writer.dice(), writer.zone()))));

@@ -42,9 +42,6 @@ public final class Writer {
     /** A burst counts as spread over at least this long. */
     private static final long RATE_MICROS = 500_000;
 
-    /** Many light writers would otherwise each keep their own time, and then wait for each other at every later stage. */
-    private static final long LEAST_QUIET_MICROS = 20_000;
-
     private final LoopGate gate;
     private final WriteBuffer buffer;
     private final boolean waitsWhenFull;
@@ -81,7 +78,7 @@ public final class Writer {
         this.beat = new TickClock(
                 nodes.loop,
                 () -> nodes.callOnce(askForRoutes(GetRoutes.NO_SHARD)).thenApply(this::follow));
-        this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick, LEAST_QUIET_MICROS);
+        this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
         this.sessions = new ProducerSessions(nodes, outcomes, pacer::request, this::findShards);
     }
 

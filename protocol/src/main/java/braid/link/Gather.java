@@ -29,7 +29,7 @@ public final class Gather {
     /** Threads and networks are late by about this much however short the tick. */
     private static final long JITTER_MICROS = 3_000;
 
-    /** In the long run, batches are this far apart, or three quarters of a tick if that is less. */
+    /** In the long run, batches are this far apart, but from a quarter to three quarters of a tick. */
     private static final long SPACING_MICROS = 2_500;
 
     private final Loop loop;
@@ -148,7 +148,7 @@ public final class Gather {
         roundHasFlushed = true;
         long now = loop.nowMicros();
         long tick = tickMicros.getAsLong();
-        long spacing = Math.min(SPACING_MICROS, tick * 3 / 4);
+        long spacing = Math.max(tick / 4, Math.min(SPACING_MICROS, tick * 3 / 4));
         budgetFrom = Math.min(Math.max(budgetFrom + spacing, now), now + tick);
         flush.run();
     }

@@ -12,7 +12,6 @@ public final class Pacer {
     private final Loop loop;
     private final LongSupplier beatMicros;
     private final Runnable flush;
-    private final long leastQuietMicros;
     private long tickMicros;
     private long phaseMicros;
     private long lastFlush = Long.MIN_VALUE / 2;
@@ -20,12 +19,6 @@ public final class Pacer {
     private boolean pending;
 
     public Pacer(Loop loop, LongSupplier beatMicros, Runnable flush) {
-        this(loop, beatMicros, flush, 0);
-    }
-
-    /** Makes one for which no spell under {@code leastQuietMicros} is quiet, however short the tick. */
-    public Pacer(Loop loop, LongSupplier beatMicros, Runnable flush, long leastQuietMicros) {
-        this.leastQuietMicros = leastQuietMicros;
         this.beatMicros = beatMicros;
         this.loop = loop;
         this.flush = flush;
@@ -44,9 +37,7 @@ public final class Pacer {
         }
         pending = true;
         long now = loop.nowMicros();
-        if (tickMicros == 0
-                || now - lastFlush >= Math.max(2 * tickMicros, leastQuietMicros)
-                || now - flushBeforeLast >= Math.max(8 * tickMicros, 2 * leastQuietMicros)) {
+        if (tickMicros == 0 || now - lastFlush >= 2 * tickMicros || now - flushBeforeLast >= 8 * tickMicros) {
             loop.execute(this::run);
         } else {
             loop.schedule(tickMicros - Math.floorMod(beatMicros.getAsLong() - phaseMicros, tickMicros), this::run);
