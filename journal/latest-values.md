@@ -37,9 +37,41 @@ Checksums are by page and know nothing of the format, which makes following, fil
 - **Records without a key were left out silently.** Debezium's `TRUNCATE` is one, and a later snapshot would have brought the rows back. Such a record now makes snapshots incomplete.
   At first only its own shard refused, so the streams of other shards gave their old rows and a mark. Now a stream gives no row until every shard has flushed up to the snapshot's stamp and found nothing missing.
   Asking when the stamp is chosen would be cheaper, but each retry would choose a later stamp, and a busy table might never be flushed that far. The gap keeps its first such record, so earlier snapshots go on.
-- **A snapshot of an idle table expired with its neighbour's retention.** A table without history was trimmed along with the longest-lived one that had any, and past files that were left empty. One random run in 120 showed it, after a move. A snapshot now holds back both.
+- **A snapshot of an idle table expired with its neighbour's retention.** A table without history was trimmed along with the longest-lived one that had any, and past files that were left empty. One random run in 120 showed it, after a move. The port has a simpler rule for that.
 
-## Figures
+## The port from 27879dc0
+
+The files' format and the protocol between replicas came over as they were, without what served Kafka's compacted topics. These parts had to change.
+
+| Place | Trouble | Rule now |
+| --- | --- | --- |
+| The cursor | The sign of its start, which marked a snapshot, had been taken for something else. | The start is all ones, and the snapshot's stamp follows from the position. |
+| A snapshot's life | It ended when the table's trim point passed it. A table without history is trimmed with its neighbours, so two places in retention had to hold trims back for snapshots. | It ends when a later *change* of its table is trimmed. Until then it keeps no value that history lacks, and retention knows nothing of snapshots. |
+| A new group while groups are in doubt | It got a new snapshot. If it was a lost group, its copy kept the keys that were deleted in between. | It is refused until `group accept-new`. To start it at the first change, as for `earliest`, would leave a worker waiting for a mark. |
+| Full disks | A trim waited until all its files were compacted, and compacting needs room. So a shorter retention freed nothing. A scenario showed it. | The part that is compacted goes first. |
+| Trims against `--keep latest` | A second digest | The one digest of the tables' rules covers it. |
+| An ended shard's export | It went by the map, which a deposed leader's log can be behind. This was found by reading. | The end must be in its log. |
+
+### Seeds 13005482 and 13010394: "a snapshot expired in vain"
+
+I expected a trim or a retirement that came too early. Both runs had a retention of a day, and the same cause. A restore had lost the snapshot's reservation, so a refusal was right, but it had the wrong code.
+The leader guessed that a stamp below its own beginning must belong to a retired shard, and said `CURSOR_EXPIRED`. But the shard came from a merge whose predecessors had ended at different stamps, one before the backup and one after the restore.
+The snapshot's stamp lay between those ends. Now a snapshot has expired only if something shows it: a trimmed later change, a discard, a release, or a retirement. Otherwise it is `CURSOR_UNSAFE`.
+`LatestValuesTest` has that story, and its twin without moves, in which a neighbour's trims pass the lost snapshot.
+
+### Random runs
+
+| Runs | Passed | Failed |
+| --- | --- | --- |
+| Ordinary seeds, half with snapshot readers | 1,139 | 1481458: a scenario of named writers with an empty source |
+| Kept tables that are trimmed and dropped; 153 had a restore or a recovery | 461 | 1490337: the checker blames an HTTP team whose only witness of an unnamed rollback was stalled |
+| With moves; 81 had a loss | 317 | 1510028: a reader from `earliest` was told of removed changes and lacked none, after shards were retired. Not traced. |
+
+No snapshot had a wrong row, and none was refused as incomplete.
+
+FIGURES
+
+## Figures of the first build, 27879dc0
 
 From `experiments/snapshots`: three nodes with heaps of 512 MB, 1,024 partitions, values of 100 bytes of which a third is random, a tenth replaced and a tenth deleted. The machine was shared, with a load of 45 to 90 on 32 cores,
 so rates and waits say little. The nodes' CPU includes the live table.
@@ -62,7 +94,7 @@ Tidewell on three nodes at 15% of its rate, with a retention of 120 s and 30 s m
 
 So compaction cost 19 and 24% more cores, and the p99 was worse in both pairs.
 
-## With one shard
+### With one shard
 
 One shard's snapshot had one worker. A profile gave 0.36 µs a row: 29% expanding, 23% compressing for the link, and a quarter reading keys ahead. So a node now spreads its streams over up to four.
 
@@ -87,7 +119,7 @@ Tidewell on three nodes at its full rate, on an idle machine of 32 cores, in alt
 
 That is 22, 32 and 26% more cores, against a goal of 25%. In a profile, two thirds of a rewrite were zstd, and half of reading the log for it was compressing pieces that the flush expands at once.
 
-## Ten million keys on an idle machine
+### Ten million keys on an idle machine
 
 Three runs on 32 cores, each with three snapshots 8 s apart, the first 8 s after the load.
 
@@ -100,14 +132,12 @@ Three runs on 32 cores, each with three snapshots 8 s apart, the first 8 s after
 A node's peak was 778 MB resident, and 1.8 to 2.0 GB were rewritten in all. Each node ended with 1.0 GB of values, three times the table. So I presume that the load split the shard,
 that the parts merged afterwards, and that the slow snapshots waited for those hand-overs. That was not traced.
 
-Since those runs, rewrites and reads [give way](the-tail.md) at each block, and a flush sorts its partitions instead of its runs. Neither change has been timed.
-
 ## What remains
 
-- Tidewell waits longer with kept values. 100 million keys have not been timed on a quiet machine: the goals are 4 million rows a second, with live readers within twice their p99.
+- 100 million keys have not been timed since the port.
 - Only a shard's leader reads, on up to four threads for each node, and each stream has one request open. Followers could read, and a block whose rows are all visible could be sent as it is stored.
 - A partition with more keys than the key table is read in time that grows with the square of its size.
 - Flushes and merges are not paced by the live readers' wait, but have one thread for each lane. Reads and copies are paced.
-- The files do not count toward `retention.size`, and the page does not show them.
-- Kafka cannot read the values. For compacted topics, `ReadSnapshot` gives one partition's rows from a sequence number on. A fetch has no stamp to reserve, so it needs a form that reads the present files, deletes included.
-- A group's lag within a snapshot counts changes, not rows.
+- The files do not count toward `retention.size`.
+- Kafka cannot read the values, and there is no `braid erase`.
+- A group's lag within a snapshot counts changes, not rows. For a feed of key prefixes it leaves the rows out.

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.ShardRange;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -354,18 +355,21 @@ final class LatestValuesTest extends Story {
         network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
         await(() -> RangeMoves.areDone(cluster));
         Cursor start;
+int endedFirst = orders.partitionOf(Bytes.utf8(keyIn(0)));
         try (Reader reader = world.await(cluster.operator.openReader(
-                ReadOptions.feed("orders").partition(0).from(Start.snapshot())))) {
+                ReadOptions.feed("orders").partition(endedFirst).from(Start.snapshot())))) {
             start = reader.start().get(0);
         }
 
         restore(copies, Duration.ZERO);
         await(() -> RangeMoves.areDone(cluster));
+List<ShardRange> ended = SimCluster.shardOn(leaderOf(2), 2).span().predecessors();
+assertThat(start.position().stamp()).isBetween(ended.get(0).until(), ended.get(1).until());
 
         assertRefused(
                 ErrorCode.CURSOR_UNSAFE,
                 () -> read(ReadOptions.feed("orders")
-                        .partition(0)
+                        .partition(endedFirst)
                         .from(Start.after(start))
                         .untilNow()));
         assertThat(snapshot()).isEqualTo(source);
