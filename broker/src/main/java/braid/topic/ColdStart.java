@@ -7,6 +7,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Append;
+import braid.shard.Inheritance;
 import braid.shard.LogEntrance;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * write. The disks may be a backup from before those parts' reservations. The parts may then have been acknowledged since.
  *
  * <p>An intake leaves a register in a shard before it first commits a part for it. After a cold start the shard's leader
- * writes the register again once it has that intake's parts.
+ * writes the register again once it has that intake's parts. Successors inherit the registers.
  */
 final class ColdStart {
     private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
@@ -39,6 +41,50 @@ final class ColdStart {
 
     private static final long PAUSE_MICROS = 20_000;
     private static final Backlog NOTHING = new Backlog(List.of(), new long[0]);
+
+    /** Says that a register is older than the shard, whatever its stamp. */
+    private static final Bytes INHERITED = Bytes.utf8("inherited");
+
+    /** Keeps a shard from ending while it is owed parts. It passes the registers on, and has a successor catch up that begins after its cold start. */
+    record Senders(NodeContext context, Function<Shard, Reservations> reservations) implements Inheritance.Part {
+        @Override
+        public void requireMovable(Shard shard) {
+            reservations.apply(shard).requirePunctual();
+        }
+
+        /** The intakes drop their parts for a shard that is recovered in its move, and it could not ask its own. */
+        @Override
+        public CompletableFuture<?> beforeEnd(Shard shard) {
+            return shard.span().isSettled()
+                    ? reservations.apply(shard).drain()
+                    : CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public boolean joins(String key) {
+            return key.startsWith(SENDERS);
+        }
+
+        @Override
+        public List<Register> bequest(Shard ended, long from, long to) {
+            return ended.registers().under(SENDERS).stream()
+                    .map(sender -> new Register(sender.key(), Stamps.NONE, INHERITED))
+                    .toList();
+        }
+
+        @Override
+        public Bytes join(String key, List<Bytes> values) {
+            return INHERITED;
+        }
+
+        @Override
+        public void onRegisters(Shard shard, List<Register> changed) {
+            if (shard.replica().isLeader()
+                    && changed.stream().anyMatch(each -> joins(each.key()) && INHERITED.equals(each.value()))) {
+                catchUp(context, shard, reservations.apply(shard));
+            }
+        }
+    }
 
     private record Dated(long stamp, Batch part) {}
 
@@ -54,8 +100,11 @@ final class ColdStart {
         this.shard = shard;
         this.term = shard.replica().term();
         this.reservations = reservations;
+        long startedAfter = shard.marks().coldStartAfter();
         this.senders = shard.registers().under(SENDERS).stream()
-                .filter(sender -> sender.stamp() <= shard.marks().coldStartAfter())
+                .filter(sender -> sender.stamp() <= startedAfter
+                        || (startedAfter != Stamps.NONE && INHERITED.equals(sender.value())))
+                .filter(sender -> !shard.span().hasEnded())
                 .toList();
         this.begunAt = context.loop().nowMicros();
     }
@@ -92,6 +141,10 @@ final class ColdStart {
 
     private void attempt() {
         if (isOver()) {
+            return;
+        }
+        if (shard.span().hasEnded()) {
+            shard.awaitIntakes(false);
             return;
         }
         Futures.whenDone(

@@ -31,13 +31,14 @@ final class Spans {
     boolean chain(PendingWrites write) {
         Bytes position = requireNonNull(write.position);
         PendingWrites.Result placed = write.results.get(0);
-        ShardMarks known = marks.get(write.shard);
+        int shard = write.shard();
+        ShardMarks known = marks.get(shard);
         if (known != null
                 && known.cover(requireNonNull(placed.destination).table.slotOf(placed.partition), position)) {
             return false;
         }
-        write.span = new Span(name, epoch, lastPositions.getOrDefault(write.shard, Bytes.EMPTY), position);
-        lastPositions.put(write.shard, position);
+        write.span = new Span(name, epoch, lastPositions.getOrDefault(shard, Bytes.EMPTY), position);
+        lastPositions.put(shard, position);
         return true;
     }
 

@@ -216,7 +216,13 @@ final class Reporter {
                                 .count()
                         + ClusterDoctor.withTooFewReplicas(cluster).size(),
                 cluster.available(),
-                lagsOf(measured));
+                lagsOf(measured),
+                (int) cluster.shards().stream()
+                        .filter(shard -> shard.shard() >= 0 && shard.open())
+                        .count(),
+                (int) cluster.moves().stream()
+                        .filter(move -> move.doneAtMs() == 0)
+                        .count());
     }
 
     private static @Nullable List<GroupLag> lagsOf(Optional<List<MeasuredGroup>> measured) {

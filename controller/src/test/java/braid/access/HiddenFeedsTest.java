@@ -308,6 +308,7 @@ final class HiddenFeedsTest {
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
                         "OpenSession",
+                        "CheckSaved",
                         "GetTicket",
                         "GetStatus",
                         "CheckReady",

@@ -9,6 +9,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
@@ -16,9 +18,11 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.CheckNumber;
 import braid.server.BatchSender;
 import braid.server.Parts.Numbers;
+import braid.server.Parts.Part;
 import braid.server.PlainSessions;
 import braid.server.Values;
 import braid.server.WriteScope;
@@ -30,6 +34,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +59,11 @@ final class WriteRoutes {
 
     private final Site site;
     private final WriterHistories histories;
+    private final EarlierRequests earlier;
 
     WriteRoutes(Site site) {
         this.site = site;
+        this.earlier = new EarlierRequests(site.context);
         this.histories = new WriterHistories(site.loop);
     }
 
@@ -192,8 +199,9 @@ final class WriteRoutes {
             List<ChangeInput> changes) {
         return lookUp(exchange, patienceMicros)
                 .thenComposeAsync(
-                        table -> new BodyWrite(site.context, table, changes)
-                                .save((part, index) -> sessions.save(errand, part)),
+                        table -> new BodyWrite(
+                                        site.context, table, changes, (part, index) -> sessions.save(errand, part))
+                                .save(),
                         site.loop);
     }
 
@@ -228,30 +236,32 @@ final class WriteRoutes {
                             if (described.feed().identity() != writer.table()) {
                                 throw Exchange.invalid("The writer was made for another table. Make one for each.");
                             }
-                            BodyWrite write = new BodyWrite(site.context, described.feed(), changes);
                             return histories
                                     .recoveriesKnownTo(writer, described, exchange.client())
                                     .thenComposeAsync(
-                                            recoveries -> saveOnce(
-                                                    exchange,
-                                                    errand,
-                                                    sender,
-                                                    patienceMicros,
-                                                    write,
-                                                    writer,
-                                                    number,
-                                                    recoveries),
+                                            recoveries -> new BodyWrite(
+                                                            site.context,
+                                                            described.feed(),
+                                                            changes,
+                                                            numbered(
+                                                                    exchange,
+                                                                    errand,
+                                                                    sender,
+                                                                    patienceMicros,
+                                                                    writer,
+                                                                    number,
+                                                                    recoveries))
+                                                    .save(),
                                             site.loop);
                         },
                         site.loop);
     }
 
-    private CompletableFuture<BodyWrite.Outcome> saveOnce(
+    private BodyWrite.Sender numbered(
             Exchange exchange,
             WriteScope errand,
             BatchSender sender,
             long patienceMicros,
-            BodyWrite write,
             WriterId writer,
             int number,
             int recoveries) {
@@ -259,21 +269,38 @@ final class WriteRoutes {
         IntFunction<Numbers> numbers =
                 index -> new Numbers(writer.session(), writer.since(), first + index, first - 1, recoveries);
         long deadline = site.loop.nowMicros() + patienceMicros;
-        return write.check((part, index) -> check(exchange, part.toCheck(numbers.apply(index)), patienceMicros))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
-                        failure,
-                        number - 1,
-                        "This attempt saved nothing, but changes of an earlier one may be saved.")))
-                .thenComposeAsync(
-                        checked -> write.save((part, index) -> sender.save(
-                                        errand,
-                                        part,
-                                        numbers.apply(index)
-                                                .following(writer.reached().get(part.shard())),
-                                        deadline - site.loop.nowMicros())
-                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
-                                        failure, number - 1, "Some of this request's changes may be saved.")))),
-                        site.loop);
+        return new BodyWrite.Sender() {
+            @Override
+            public CompletableFuture<?> admit(Set<Integer> shards, ShardMap map) {
+                return site.loop.nowMicros() > deadline
+                        ? Futures.refused(
+                                ErrorCode.TIMED_OUT, "Some partitions are still on their way to another shard.")
+                        : histories.requireEarlierWrites(writer, shards, map, exchange.client());
+            }
+
+            @Override
+            public CompletableFuture<Boolean> mayPrecede(ShardRange shard, ShardMap map) {
+                return earlier.mayInclude(writer, first, shard, map);
+            }
+
+            @Override
+            public CompletableFuture<Void> check(Part part, int index) {
+                return WriteRoutes.check(exchange, part.toCheck(numbers.apply(index)), patienceMicros)
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
+                                failure,
+                                number - 1,
+                                "This attempt saved nothing, but changes of an earlier one may be saved.")))
+                        .thenRunAsync(() -> {}, site.loop);
+            }
+
+            @Override
+            public CompletableFuture<Ack> save(Part part, int index) {
+                Numbers place = numbers.apply(index).following(writer.reached().get(part.shard()));
+                return sender.save(errand, part, place, deadline - site.loop.nowMicros())
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                ofOneShard(failure, number - 1, "Some of this request's changes may be saved.")));
+            }
+        };
     }
 
     /** Ends with the client's wait, and so lets go of the request's changes. The call may go on, and must not hold them. */

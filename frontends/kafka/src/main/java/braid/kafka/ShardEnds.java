@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.FindEnds;
@@ -136,6 +137,14 @@ final class ShardEnds {
                     finish(question);
                 },
                 refusal -> {
+                    if (refusal.code() == ErrorCode.MOVED) { // Its partitions then ask the successors.
+                        Futures.whenDone(
+                                cache.loop,
+                                cache.broker.context.shardsAfter(shard),
+                                map -> finish(question),
+                                cache.loop::fail);
+                        return;
+                    }
                     isObsolete = !refusal.isRetryable();
                     finish(question);
                 });

@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.catalog.Catalog;
+import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.Network;
@@ -8,13 +9,16 @@ import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.node.Node;
 import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
+import braid.protocol.WriteProtocol.EarlierBatches;
 import braid.shard.Confirmations;
+import braid.shard.InheritedSessions.ReadEarlierBatches;
 import braid.topic.Deliveries;
 import braid.topic.Deliveries.Reached;
 import braid.topic.Deliveries.Recipient;
@@ -27,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What one loop of a {@link Frontend} is handed. */
 public final class FrontendContext {
@@ -46,6 +51,10 @@ public final class FrontendContext {
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile boolean hasGroupsInDoubt;
+    private volatile ShardMap shardMap = ShardMap.NONE;
+
+    /** Belongs to the node's loop. */
+    private @Nullable ShardNews news;
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -89,6 +98,27 @@ public final class FrontendContext {
     /** Returns a number that changes when a forced recovery or a restore may have lost tables. */
     public long catalogEpoch() {
         return shared.node.context().catalog().history();
+    }
+
+    /** Returns which shards have the changes, as far as this node knows. It has some once the node has described a table. */
+    public ShardMap shardMap() {
+        return shardMap;
+    }
+
+    /** See {@link ShardNews#after}. The answer comes on the loop. */
+    public CompletableFuture<ShardMap> shardsAfter(int ended) {
+        return atNode(() -> {
+                    NodeContext node = shared.node.context();
+                    news = news != null ? news : new ShardNews(node.loop(), node.catalog());
+                    return news.after(ended);
+                })
+                .thenApplyAsync(heard -> shardMap, loop);
+    }
+
+    /** Asks what a session saved in the shards before one. The answer comes on the loop. */
+    public CompletableFuture<EarlierBatches> earlierBatches(int shard, long session) {
+        return atNode(() -> shared.node.context().leaders().call(new ReadEarlierBatches(shard, session)))
+                .whenCompleteAsync((found, failure) -> {}, loop);
     }
 
     /** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
@@ -239,6 +269,7 @@ public final class FrontendContext {
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
+            shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
         };
         catalog.onChange(copy);

@@ -2,7 +2,6 @@ package braid.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.catalog.Catalog;
 import braid.replication.ReplicaStatus;
 import braid.testing.SimDisk;
 import java.util.HashMap;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * A torn write on one voter and a lost disk on another look like two lost disks, so their shard waits for an operator. This one
@@ -41,7 +39,7 @@ final class DiskReturner {
     }
 
     private void watch(SimNode node, boolean waitedBefore) {
-        boolean waits = IntStream.range(Catalog.SHARD, cluster.plan.shards()).anyMatch(shard -> waitsFor(node, shard));
+        boolean waits = cluster.shardIds().anyMatch(shard -> waitsFor(node, shard));
         if (waits && waitedBefore) {
             log.accept("a torn write is in doubt beside the lost disk of %s, so that disk is put back"
                     .formatted(node.name()));
