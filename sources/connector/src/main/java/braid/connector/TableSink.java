@@ -34,6 +34,7 @@ final class TableSink implements ChangeSink {
     private final Positions positions;
     private final StateFormat format = new StateFormat();
     private final ProgressWriter progress;
+    private final SweepScout scout;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
     private Optional<Checkpoint> latest;
     private boolean hasBegun;
@@ -46,6 +47,7 @@ final class TableSink implements ChangeSink {
         this.onSaved = onSaved;
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
+        this.scout = new SweepScout(client, writer, spec.name());
         this.progress = new ProgressWriter(client, writer, spec, targets, positions);
         Optional<StateFormat.State> stored =
                 writer.lastCheckpoint().flatMap(checkpoint -> StateFormat.read(checkpoint.state(), source.identity()));
@@ -91,6 +93,11 @@ final class TableSink implements ChangeSink {
     }
 
     @Override
+    public boolean isReadyToSweep(Table table, Position olderThan) {
+        return scout.hasLooked(new Sweep(spec.name(), table, olderThan.toString()), nameOf(table));
+    }
+
+    @Override
     public CompletableFuture<?> save(Checkpoint checkpoint) {
         latest = Optional.of(checkpoint);
         hasBegun = true;
@@ -109,12 +116,15 @@ final class TableSink implements ChangeSink {
 
     /** A reader of one stream could not order news of a whole table against its rows, so it gets a delete for each. */
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
+        Sweep sweep = new Sweep(spec.name(), cause.definition(), olderThan);
+        if (scout.hasFoundNothingFor(sweep)) {
+            return;
+        }
         flush();
         String table = nameOf(cause.definition());
         List<Header> header = headerOf(cause);
         Position at = cause.position();
-        new Sweep(spec.name(), cause.definition(), olderThan)
-                .scan(client, table, key -> writer.write(table, key, null, header, positions.nextAfter(at)));
+        sweep.scan(client, table, key -> writer.write(table, key, null, header, positions.nextAfter(at)));
     }
 
     private void tell(CapturedChange news) {

@@ -17,6 +17,12 @@ public interface ChangeSink {
      */
     void accept(CapturedChange change) throws InterruptedException;
 
+    /**
+     * Is asked at each marker from the end of a copy, whose sweep comes once the answer is yes. So a sink can look for old rows
+     * while live changes go on.
+     */
+    boolean isReadyToSweep(Table table, Position olderThan);
+
     /** Saves the checkpoint once all changes and checkpoints before it are saved, and then completes. */
     CompletableFuture<?> save(Checkpoint checkpoint);
 }

@@ -48,7 +48,7 @@ public record Checkpoint(
     /** Returns a smaller one, after which the tables that have rows to reread are copied whole. */
     public Checkpoint withCopiesForRereads() {
         Map<String, Copy> more = new HashMap<>(copies);
-        Copy fresh = new Copy(new Position(generation, lsn, 0), List.of(), false);
+        Copy fresh = Copy.from(new Position(generation, lsn, 0));
         rereads.keySet().forEach(table -> more.merge(table, fresh, (running, unused) -> running.andAgain()));
         return new Checkpoint(
                 origin, generation, lsn, commitMicros, heardThroughMicros, tables, suspended, more, Map.of());
@@ -75,10 +75,15 @@ public record Checkpoint(
      *
      * @param after the key of the last row copied, or nothing at first
      * @param again whether another copy has to follow
+     * @param allRead whether only its sweep is left
      */
-    public record Copy(Position since, List<String> after, boolean again) {
+    public record Copy(Position since, List<String> after, boolean again, boolean allRead) {
+        static Copy from(Position since) {
+            return new Copy(since, List.of(), false, false);
+        }
+
         Copy andAgain() {
-            return new Copy(since, after, true);
+            return new Copy(since, after, true, allRead);
         }
     }
 }

@@ -25,7 +25,8 @@ final class Copier {
     private final Output output;
     private final ChangeJson json;
     private final Visibility visibility;
-    private final Map<String, Copy> copies;
+    private final Map<String, Copy> copies = new LinkedHashMap<>();
+    private final Map<String, Copy> unswept = new LinkedHashMap<>();
     private final Map<String, Set<List<String>>> rereads = new LinkedHashMap<>();
     private @Nullable Window window;
     private boolean copiedLast;
@@ -34,12 +35,14 @@ final class Copier {
         this.output = output;
         this.json = json;
         this.visibility = visibility;
-        copies = new LinkedHashMap<>(start.copies());
+        start.copies().forEach((table, copy) -> (copy.allRead() ? unswept : copies).put(table, copy));
         start.rereads().forEach((table, keys) -> rereads.put(table, new LinkedHashSet<>(keys)));
     }
 
     Map<String, Copy> copies() {
-        return Map.copyOf(copies);
+        Map<String, Copy> all = new HashMap<>(copies);
+        all.putAll(unswept);
+        return all;
     }
 
     Map<String, Set<List<String>>> rereads() {
@@ -55,12 +58,13 @@ final class Copier {
     /** Starts from the first row, also if a copy is under way. Must be called at a marker. */
     void startCopy(String table) {
         forget(table);
-        copies.put(table, new Copy(output.nextPlace().position(), List.of(), false));
+        copies.put(table, Copy.from(output.nextPlace().position()));
         visibility.wantBarrier();
     }
 
     void forget(String table) {
         copies.remove(table);
+        unswept.remove(table);
         rereads.remove(table);
         windowOn(table).ifPresent(Window::spoil);
     }
@@ -87,7 +91,8 @@ final class Copier {
         if (waiting.size() > MOST_REREADS) {
             rereads.remove(table.id());
             // A copy that is under way goes on, or steady updates would keep it from ever ending.
-            copies.merge(table.id(), new Copy(position, List.of(), false), (running, fresh) -> running.andAgain());
+            (unswept.containsKey(table.id()) ? unswept : copies)
+                    .merge(table.id(), Copy.from(position), (running, fresh) -> running.andAgain());
         }
     }
 
@@ -139,16 +144,28 @@ final class Copier {
         }
     }
 
-    private void advance(Table table, Chunk chunk) throws SQLException, InterruptedException {
-        Copy copy = requireNonNull(copies.remove(table.id()));
-        if (!chunk.last()) {
-            Row last = chunk.rows().get(chunk.rows().size() - 1);
-            copies.put(table.id(), new Copy(copy.since(), last.valuesOf(table.key()), copy.again()));
-            return;
+    /** Ends the copies that have read all rows, as far as the sink is ready. Must be called at a marker. */
+    void sweep(Map<String, Table> tables) throws SQLException, InterruptedException {
+        for (Map.Entry<String, Copy> waiting : new LinkedHashMap<>(unswept).entrySet()) {
+            Table table = requireNonNull(tables.get(waiting.getKey()));
+            Copy copy = waiting.getValue();
+            if (output.isReadyToSweep(table, copy.since())) {
+                output.hand(json.sweep(output.nextPlace(), table, copy.since()));
+                unswept.remove(table.id());
+                if (copy.again()) {
+                    startCopy(table.id());
+                }
+            }
         }
-        output.hand(json.sweep(output.nextPlace(), table, copy.since()));
-        if (copy.again()) {
-            startCopy(table.id());
+    }
+
+    private void advance(Table table, Chunk chunk) {
+        Copy copy = requireNonNull(copies.remove(table.id()));
+        if (chunk.last()) {
+            unswept.put(table.id(), new Copy(copy.since(), List.of(), copy.again(), true));
+        } else {
+            Row last = chunk.rows().get(chunk.rows().size() - 1);
+            copies.put(table.id(), new Copy(copy.since(), last.valuesOf(table.key()), copy.again(), false));
         }
     }
 

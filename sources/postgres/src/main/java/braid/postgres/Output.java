@@ -27,6 +27,10 @@ final class Output {
         return new ChangeJson.Place(new Position(generation, begin.commitLsn(), index++), begin);
     }
 
+    boolean isReadyToSweep(Table table, Position olderThan) {
+        return sink.isReadyToSweep(table, olderThan);
+    }
+
     void hand(CapturedChange change) throws InterruptedException {
         if (change.position().compareTo(handed) > 0) {
             sink.accept(change);

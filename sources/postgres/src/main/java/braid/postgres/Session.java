@@ -111,6 +111,7 @@ final class Session {
         Round.Result result = rounds.finish();
         chunkFailed = copier.hasWork() && result.chunk().isEmpty();
         copier.closeWindow(result.chunk());
+        copier.sweep(tables.captured());
         boolean redefined = false;
         if (result.findings().isPresent()) {
             redefined = tables.apply(result.findings().get());

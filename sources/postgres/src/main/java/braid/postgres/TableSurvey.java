@@ -131,7 +131,7 @@ final class TableSurvey {
 
     private Optional<String> problem(Table table, ResultSet row) throws SQLException {
         String role = quote(source.url().user());
-        String leaveOut = ", or leave the table out.";
+        String leaveOut = ", or exclude the table.";
         if (table.key().isEmpty()) {
             return Optional.of("has no primary key. Add one" + leaveOut);
         } else if (!row.getBoolean("immediate")) {

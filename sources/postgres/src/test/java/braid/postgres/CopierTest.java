@@ -17,6 +17,30 @@ final class CopierTest extends SourceFixture {
     private static final String ORDERS = "public.orders";
 
     @Test
+    void liveChangesPassASweepThatWaitsForTheSinkAndTheSweepOutlastsACrash() throws Exception {
+        sql("create table waiting (id int primary key); insert into waiting values (1)");
+        sink.readyToSweep = false;
+        create();
+        startCapture();
+        await(
+                "the row",
+                () -> !sink.changes("public.waiting", CapturedChange.Op.READ).isEmpty());
+        sql("insert into waiting values (2)");
+        hearAll();
+        assertThat(sink.rows("public.waiting")).hasSize(2);
+        assertThat(sink.changes("public.waiting", CapturedChange.Op.SWEEP)).isEmpty();
+        assertThat(sink.checkpoint().copies()).containsKey("public.waiting");
+
+        stopCapture();
+        sink.readyToSweep = true;
+        startCapture();
+
+        assertCopied("public.waiting");
+        assertThat(sink.changes("public.waiting", CapturedChange.Op.SWEEP)).hasSize(1);
+        assertThat(sink.changes("public.waiting", CapturedChange.Op.READ)).hasSize(1);
+    }
+
+    @Test
     void anInterruptedCopyGoesOnAfterItsLastSavedChunk() throws Exception {
         int rows = 5 * Chunk.MOST_ROWS;
         sql("create table orders (shop text collate \"und-x-icu\", id int, primary key (shop, id));"

@@ -39,6 +39,8 @@ final class MemorySink implements ChangeSink {
     /** Sees each change first, on the capture's thread. */
     volatile Consumer<CapturedChange> watcher = change -> {};
 
+    volatile boolean readyToSweep = true;
+
     MemorySink() {
         Arrays.fill(highest, Position.BEFORE_ALL);
     }
@@ -59,6 +61,11 @@ final class MemorySink implements ChangeSink {
         synchronized (this) {
             unsaved.add(change);
         }
+    }
+
+    @Override
+    public boolean isReadyToSweep(Table table, Position olderThan) {
+        return readyToSweep;
     }
 
     @Override
