@@ -5,9 +5,9 @@
 Braid exists to follow a database, and could not read one. A trial as a new user needed Kafka Connect, Debezium, 140 lines of superuser SQL and a long script.
 The capture could not fail over, a new column stopped it, a new snapshot lost deletes, and a change took 523 ms at the median to arrive.
 
-## What is built, and what is not
+## What is built
 
-`sources/postgres` is the database's side. **No command uses it yet, and it writes to no Braid table.** Its tests use a sink in memory that acts like a partitioned log.
+`sources/postgres` is the database's side. Its tests use a sink in memory that acts like a partitioned log. [Running a source in the nodes](postgres-source.md) has the rest.
 
 | Built | Where |
 | --- | --- |
@@ -16,10 +16,7 @@ The capture could not fail over, a new column stopped it, a new snapshot lost de
 | The loop: checkpoints, confirmation, heartbeats, reconnects | `Capture`, `Session`, `SlotStream`, `ChangeSink` |
 | The first copy, backfills, and rereads of rows with an unchanged large value | `Copier`, `Window`, `Visibility`, `Round` |
 | New, altered, renamed, dropped and keyless tables | `CapturedTables`, `Table` |
-| Noticing a lost slot, an altered publication, and a promoted or restored server; the repair | `History`, `Capture.repair` |
-
-Not built: the named writer in the core, a sink on it, `braid source` and its HTTP calls, placement and failover, status, metrics, the limit on a row's size, the user docs, and the benchmark beside Debezium.
-The last two sections are their design.
+| Noticing a lost slot, an altered publication, and a promoted or restored server; the repair | `History`, `Capture.begin` |
 
 ## Decisions
 
@@ -96,41 +93,10 @@ These are rough figures, from a crowded machine, into a sink that only counts. T
 
 ## Limits that stand
 
-- Each partition of a partitioned table is captured under its own name. `publish_via_partition_root` would hide truncated, attached and dropped partitions. The sink should route them to one table.
+- Each partition of a partitioned table is captured under its own name. `publish_via_partition_root` would hide truncated, attached and dropped partitions. The sink routes them to one table.
 - Generated columns are left out. Renaming an enum's label, or altering a composite type, changes values unnoticed, and needs a backfill.
 - A disk snapshot from after the last saved checkpoint, but before the last saved change, is not noticed. That gap is about half a second. To close it, have the sink return its highest position, and demand that commit too.
 - Every promotion needs a repair, even with the synchronized slots of PostgreSQL 17.
 - After a published table loses its key, PostgreSQL refuses its updates until the next survey takes it out of the publication.
-- A survey reads the whole catalog, and a checkpoint names every table. Neither was tried with thousands of tables. A sink should store `tables` only when that object changes.
-- A silent network is noticed by timeouts of 60 s. No test cuts the network or uses TLS yet.
-
-## What the sink needs from the core
-
-```java
-NamedWriter writer = client.namedWriter("source/shop");    // Takes the next epoch, and fences the older ones.
-Optional<Bytes> state = writer.state();                    // ChangeSink.load
-writer.put(table, key, value, position);                   // ChangeSink.accept; blocks when its buffer is full
-writer.delete(table, key, value, position);
-CompletableFuture<Void> saved = writer.checkpoint(bytes);  // ChangeSink.save; after all earlier writes
-```
-
-- A position needs 18 bytes, compared as unsigned bytes. One `long` cannot hold an LSN and an index. Positions have gaps.
-- A shard keeps an epoch and a highest position for each name. It refuses an older epoch, and drops a position at or below the highest. It must never save a position after losing an earlier one of the same epoch.
-  The highest position must move with a partition, outlast retention, and carry over from one epoch to the next.
-- `state()` must not return before the older epochs can no longer save a checkpoint. A shard that has not heard of the new epoch may still take an old writer's changes. That is harmless, since both writers send the same live changes in the same order.
-- The state is small, but for the definitions and up to 10,000 keys a table. Keep those as rows of a system table.
-- Save the news of a table (`define`, `suspend`, `drop`) in one step with its checkpoint. Otherwise a crash in between can leave a notice that the next capture does not know of.
-- After a restore or forced recovery of Braid, the checkpoint may be newer than some shard's data. Treat every such loss as a lost history, and take the next generation from the epoch, so that it never goes back.
-
-## The design of the rest
-
-- **Tables.** Each source table maps to a Braid table that keeps its latest values and hashes its keys over many partitions. Several sources can share one, since each has its own name and positions.
-- **Sweeps become deletes.** A reader of one stream cannot order a sweep against other partitions. So the sink waits until everything before the sweep is saved, scans the table's latest values for this source's older positions,
-  and writes a delete for each. They all get the sweep's position with a suffix, in the order of their keys, so a repeat after a crash skips nothing. That needs a few more bytes of position. News of tables goes to a table of its own.
-- **Large rows.** The sink throws on a row beyond the limit, which stops the source with nothing confirmed. The ways on are a higher limit, or leaving the table out.
-- **Placement.** The catalog holds each source's `SourceConfig`, which has no secret, and its node. The controller gives it to a live node that passes `SourceCheck`, and moves it when that node fails.
-  Epochs make a wrong guess harmless. A paused node keeps the slot for up to 60 s, so its successor should end that process with `pg_terminate_backend`, which a role may do to its own sessions.
-- **Commands.** `add` is `Capture.create`, `drop` is `Capture.drop`, and `backfill` is `Capture.backfill`. `pause` interrupts the thread. `HISTORY_LOST` shows in status, and `braid source repair` calls `Capture.repair`.
-  Only an admin may add one, since a source names a file or variable of the node, and a host to send it to.
-- **Status.** The age of `heardThroughMicros`, `Capture.status()`, and the checkpoint's suspensions and copies feed status, the doctor, metrics and an alert.
-  A reader has all commits up to that time once it has read past the stamp at which the checkpoint was saved.
+- A survey reads the whole catalog, and a checkpoint names every table. Neither was tried with thousands of tables.
+- A silent network is noticed by timeouts of 60 s. No test cuts that network or uses TLS.

@@ -2,7 +2,10 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
 import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
@@ -12,6 +15,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +77,30 @@ final class SourceTablesTest extends SourceFixture {
 
         shell.run("table", "drop", "shop.public.events", "--force").succeeded();
         awaitEqual("events");
+    }
+
+    @Test
+    void aTruncationThatIsCutShortByACrashDeletesEachRowOnce() throws Exception {
+        int rows = 200_000;
+        sql("create table carts (id int primary key); insert into carts select generate_series(1, " + rows + ")");
+        add().succeeded();
+        catchUp("shop");
+
+        try (Reader live = braid.reader(ReadOptions.feed("shop.public.carts").from(Start.latest()))) {
+            sql("truncate carts; insert into carts values (7)");
+            await("a delete", () -> {
+                Batch batch = live.poll(Duration.ofSeconds(1));
+                return batch != null && !batch.isEmpty();
+            });
+            cluster.kill(0);
+        }
+        cluster.start(0);
+
+        awaitEqual("carts");
+        assertThat(changes("shop.public.carts").stream()
+                        .filter(Change::isDelete)
+                        .count())
+                .isEqualTo(rows);
     }
 
     @Test

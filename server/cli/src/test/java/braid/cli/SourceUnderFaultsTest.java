@@ -28,7 +28,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Concurrent transactions, key changes, truncations and migrations, while the source's node and its database fail. */
+/** Concurrent transactions, key changes, truncations and migrations, while the source's node and its database fail, and a shard is split. */
 @Timeout(300)
 final class SourceUnderFaultsTest extends SourceFixture {
     private static final int ROWS = 18_000;
@@ -40,7 +40,7 @@ final class SourceUnderFaultsTest extends SourceFixture {
 
     @Test
     void theCopyEndsEqualAndEachChangeIsSavedOnceAndBeforeTheProgressThatVouchesForIt() throws Exception {
-        start(ClusterPlan.of(3).withSettings(Map.of("testing.fault.switch", "true")));
+        start(ClusterPlan.of(3).withSettings(Map.of("testing.fault.switch", "true", "cluster.moves", "true")));
         sql("create sequence versions; create table ledger (id serial primary key);"
                 + "create table carts (id int primary key);"
                 + "create table orders (id int primary key, version int, receipt text);"
@@ -96,6 +96,9 @@ final class SourceUnderFaultsTest extends SourceFixture {
             cut(cutOff, 6_000_000);
         } while (!runsElsewhereWithin(cutOff, Duration.ofSeconds(4)));
         cluster.awaitReady();
+
+        nodeInABackfill();
+        shell.run("shard", "split", 4).succeeded();
 
         nodeInABackfill();
         postgres.crash();

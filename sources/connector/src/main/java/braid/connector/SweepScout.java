@@ -28,7 +28,12 @@ final class SweepScout {
         this.client = client;
         this.writer = writer;
         this.thread = new ThreadPoolExecutor(
-                0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), work -> new Thread(work, "source-" + source + "-sweeps"));
+                0,
+                1,
+                1,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                work -> new Thread(work, "source-" + source + "-sweeps"));
     }
 
     /** Begins to look at the first call for a sweep. */
