@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.catalog.RangeMove;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
+import braid.client.NamedWriter;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
@@ -18,12 +20,16 @@ import braid.latest.ValueFile;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.Table;
 import braid.model.TableRetention;
 import braid.model.View;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.MonitorProtocol.Ailment;
+import braid.shard.MoveProtocol;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -270,6 +276,102 @@ final class LatestValuesTest extends Story {
     }
 
     @Test
+    void theValuesFollowASplitAndAMergeAndTheEndedShardsAreRetired() {
+        startKeeping(5);
+        changeKeys(500);
+        pass(PAST_RETENTION);
+        List<Change> rows = read(fromSnapshot());
+        long slots = Table.SLOTS_PER_SHARD;
+
+        moveRanges(
+                List.of(0),
+                new RangeMove.Successor(0, slots / 3, List.of(2, 3, 4)),
+                new RangeMove.Successor(slots / 3, slots, List.of(0, 1, 4)));
+        moveRanges(List.of(3, 1), new RangeMove.Successor(slots / 3, 2 * slots, List.of(1, 2, 3)));
+
+        assertThat(read(ReadOptions.feed("changes")
+                        .from(Start.after(rows.get(0).cursor()))
+                        .untilNow()))
+                .isEqualTo(rows.subList(1, rows.size()));
+        changeKeys(100);
+        assertThat(snapshot()).isEqualTo(source);
+        pass(PAST_RETENTION + 12);
+        assertThat(cluster.nodes)
+                .flatMap(LatestValuesTest::filesOn)
+                .map(name -> requireNonNull(ValueFile.Name.parse(name)).shard())
+                .containsOnly(2, 4);
+        pass(800);
+        assertThat(node(0).node().context().catalog().shardMap().ranges()).hasSize(2);
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
+    void aSnapshotOutlastsAShardThatEndedWithoutAChange() {
+        start(3, 1, 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        changeKeys(100);
+        List<Change> rows = read(fromSnapshot());
+
+        for (int shard = 0; shard < 2; shard++) {
+            moveRanges(List.of(shard), new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2)));
+        }
+        pass(40);
+
+        assertThat(read(ReadOptions.feed("changes")
+                        .from(Start.after(rows.get(0).cursor()))
+                        .untilNow()))
+                .isEqualTo(rows.subList(1, rows.size()));
+    }
+
+    @Test
+    void aTableCanBeginToKeepValuesAfterItsPartitionsHaveMoved() {
+        start(plan(3), 16, 2);
+        changeKeys(300);
+        moveRanges(List.of(0, 1), new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2)));
+        changeKeys(100);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        pass(2 * PAST_RETENTION);
+
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
+    void aSnapshotThatARestoreHasLostIsUnsafeAlsoBetweenTheEndsOfMergedShards() {
+        startKeeping(3);
+        changeKeys(200);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof MoveProtocol.EndShard end && end.shard() == 1)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        RangeMoves.start(
+                cluster,
+                List.of(0, 1),
+                List.of(new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
+        await(() -> SimCluster.shardOn(leaderOf(0), 0).span().hasEndedInLog());
+        pass(1);
+        var copies = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+        await(() -> RangeMoves.areDone(cluster));
+        Cursor start;
+        try (Reader reader = world.await(cluster.operator.openReader(
+                ReadOptions.feed("orders").partition(0).from(Start.snapshot())))) {
+            start = reader.start().get(0);
+        }
+
+        restore(copies, Duration.ZERO);
+        await(() -> RangeMoves.areDone(cluster));
+
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(ReadOptions.feed("orders")
+                        .partition(0)
+                        .from(Start.after(start))
+                        .untilNow()));
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
     void aShardWhoseNewFilesAreLostGoesOnFromAReplicasEarlierOnes() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(100)), SMALL), 16, 1);
         world.await(cluster.operator.admin().keepLatest("orders"));
@@ -429,6 +531,57 @@ final class LatestValuesTest extends Story {
     }
 
     @Test
+    void theLargestValuesAreKeptAndRead() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(RETENTION_SECONDS)), SMALL), 1, 1);
+        world.await(cluster.operator.admin().createTable("blobs", 1));
+        world.await(cluster.operator.admin().keepLatest("blobs"));
+        NamedWriter blobs = world.await(cluster.operator.openNamedWriter("blobs"));
+        List<Bytes> values = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            byte[] value = new byte[Limits.NAMED_VALUE_BYTES];
+            world.random().nextBytes(value);
+            values.add(Bytes.of(value));
+            blobs.put("blobs", Bytes.utf8("key" + i), values.get(i), Bytes.utf8("" + i));
+            world.await(blobs.flush());
+        }
+
+        pass(PAST_RETENTION);
+
+        assertThat(read(ReadOptions.feed("blobs").untilNow())).isEmpty();
+        assertThat(read(ReadOptions.feed("blobs").from(Start.snapshot()).untilNow()))
+                .extracting(row -> requireNonNull(row.value()).checksum())
+                .isEqualTo(values.stream().map(Bytes::checksum).toList());
+    }
+
+    @Test
+    void aShorterRetentionFreesFullDisksOfWhatIsCompactedThoughTheLastFileIsNot() {
+        start(new Plan(3, 1, keeping(Duration.ofDays(1)), SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        changeKeys(4_000);
+        pass(5);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof CompactionProtocol.CopyValueFile)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        changeKeys(600);
+        pass(2);
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+        long stored = node(0).counter("history_stored_bytes");
+
+        world.await(cluster.operator
+                .admin()
+                .previewSettings(Duration.ofSeconds(1), 0L, null)
+                .thenCompose(cluster.operator.admin()::changeSettings));
+
+        await(() -> node(0).counter("history_stored_bytes") < stored / 2);
+        cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        assertThat(snapshot()).isEqualTo(source);
+    }
+
+    @Test
     void anIdleTableWritesNothing() {
         startKeeping(3);
         changeKeys(500);
@@ -450,6 +603,11 @@ final class LatestValuesTest extends Story {
             world.await(cluster.operator.writer().put("clicks", "key" + i, "click"));
             world.runFor(Duration.ofMillis(100));
         }
+    }
+
+    private void moveRanges(List<Integer> ending, RangeMove.Successor... successors) {
+        RangeMoves.start(cluster, ending, List.of(successors));
+        await(() -> RangeMoves.areDone(cluster));
     }
 
     private List<Ailment> ailments() {
