@@ -40,8 +40,8 @@ final class EndedShards {
 
     private void release(Shard shard) {
         if (shard.replica().isLeader()
-                && shard.logs().lastStamp() > shard.logs().history().latest().through()) {
-            Futures.whenDone(loop, shard.submit(new Command.Seal(false)), stamp -> {}, deposed -> {});
+                && shard.logs().lastStamp() > shard.logs().history().latest().openStart()) {
+            Futures.whenDone(loop, shard.submit(new Command.Seal(true)), stamp -> {}, deposed -> {});
         }
         shard.logs().forgetDurable();
     }

@@ -128,7 +128,7 @@ public final class MoveSteps {
                 && shard.lastLoggedChange() > Math.max(sinceInMap(shard), Math.min(at, keptIn(shard)))) {
             return Futures.refused(
                     ErrorCode.CONFLICT,
-                    "Shard %d and the catalog both lost the move to shard %d, and both shards have taken changes for the same partitions. See 'Forced recovery' in docs/recovery.md."
+                    "Shard %d and the catalog both lost the move to shard %d, and both shards have taken changes for the same partitions. See 'Force a recovery' in docs/recovery.md."
                             .formatted(shard.id(), move.id()));
         }
         long term = shard.replica().term();

@@ -31,10 +31,9 @@ final class EarlierWrites {
 
         boolean asking;
 
-        Mark(ShardRange range, LogPoint point, @Nullable Integer survived) {
+        Mark(ShardRange range, LogPoint point) {
             this.range = range;
             this.point = point;
-            this.survived = survived;
         }
     }
 
@@ -49,8 +48,9 @@ final class EarlierWrites {
         this.wantsToSend = wantsToSend;
     }
 
-    void add(ProducerSession ended, boolean isConfirmed) {
-        marks.add(new Mark(ended.range, ended.reached(), isConfirmed ? ended.lastRecovery() : null));
+    /** The shard is asked even if it has just said {@code MOVED}, since disks may have been rolled back after that. */
+    void add(ProducerSession ended) {
+        marks.add(new Mark(ended.range, ended.reached()));
         if (marks.size() > MOST_SHARDS) {
             marks.remove();
         }

@@ -17,8 +17,8 @@ final class EndedSessions {
 
         void reportLoss(ShardRange slots, BraidException why);
 
-        /** Takes a session that has all its outcomes, and whether its shard has just shown that it has what it acknowledged. */
-        void goOnFrom(ProducerSession ended, boolean isConfirmed);
+        /** Takes a session that has all its outcomes. */
+        void goOnFrom(ProducerSession ended);
     }
 
     private final Successors successors;
@@ -45,11 +45,10 @@ final class EndedSessions {
     /** Lets go of the sessions that are done. */
     void advance() {
         for (ProducerSession session : all()) {
-            boolean hasMoved = session.hasMoved();
-            if (hasMoved || session.isSettled()) {
+            if (session.hasMoved() || session.isSettled()) {
                 sessions.remove(session);
                 successors.putFirst(session.takeUnsaved());
-                successors.goOnFrom(session, hasMoved);
+                successors.goOnFrom(session);
                 session.inheritedLosses.forEach(successors::reportLoss);
                 wantsToSend.run();
             }

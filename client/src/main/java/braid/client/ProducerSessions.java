@@ -161,11 +161,11 @@ final class ProducerSessions implements EndedSessions.Successors {
     }
 
     @Override
-    public void goOnFrom(ProducerSession left, boolean isConfirmed) {
+    public void goOnFrom(ProducerSession left) {
         if (shards.ranges.contains(left.range)) {
             sessionTo(left.range).goOnFrom(left.reached());
         } else if (!left.reached().equals(LogPoint.START)) {
-            earlier.add(left, isConfirmed);
+            earlier.add(left);
             byShard.values().stream()
                     .filter(session -> session.range.overlaps(left.range.from(), left.range.to()))
                     .forEach(session -> session.ancestry = null);

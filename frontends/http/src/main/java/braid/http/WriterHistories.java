@@ -58,7 +58,10 @@ final class WriterHistories {
         });
     }
 
-    /** Fails if a writer has lost writes that these open shards cannot judge: in the shards before them, or in some that are gone. */
+    /**
+     * Fails if a writer has lost writes that these open shards cannot judge: in the shards before them, or in some that are
+     * gone. After a rollback of whole disks, a later shard may have the number of one that is gone.
+     */
     CompletableFuture<?> requireEarlierWrites(WriterId writer, Set<Integer> shards, ShardMap map, BraidClient client) {
         List<ShardRange> unwritten = shards.stream()
                 .filter(shard -> !writer.reached().containsKey(shard))
@@ -67,7 +70,8 @@ final class WriterHistories {
         return Futures.all(writer.reached().entrySet().stream()
                 .filter(point -> {
                     ShardRange left = map.range(point.getKey());
-                    return left == null
+                    boolean isGone = left == null || point.getValue().stamp() <= left.since();
+                    return isGone
                             || (!left.isOpen()
                                     && unwritten.stream().anyMatch(next -> next.overlaps(left.from(), left.to())));
                 })

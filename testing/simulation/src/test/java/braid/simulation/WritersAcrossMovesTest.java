@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.model.ShardRange;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -127,12 +129,42 @@ class WritersAcrossMovesTest extends Story {
         recut(1);
         id = call(http, path.formatted(id, 2), body).required("writer").asText();
 
+        rollBackTo(earlier);
+
+        assertThat(SimHttp.errorIn(call(http, path.formatted(id, 3), body))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
+    @Test
+    void anHttpWriterIsToldOfARollbackThoughItsShardsNumberNowHasOtherSlots() {
+        start(3, 2, 60, 1);
+        SimHttp http = new SimHttp(cluster, "writer");
+        String path = "POST /v1/tables/orders/changes?writer=%s&number=%d";
+        String body = "{\"key\": \"" + keyIn(0) + "\", \"value\": \"v\"}";
+        String id = call(http, "POST /v1/tables/orders/writers", "")
+                .required("writer")
+                .asText();
+        List<SimDisk.Image> earlier = backUp();
+        moveWhole(0);
+        id = call(http, path.formatted(id, 1), body).required("writer").asText();
+
+        rollBackTo(earlier);
+        moveWhole(1);
+
+        assertThat(SimHttp.errorIn(call(http, path.formatted(id, 2), body))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
+    private void moveWhole(int shard) {
+        ShardRange slots = ShardRange.founding(shard);
+        RangeMoves.start(
+                cluster, List.of(shard), List.of(new RangeMove.Successor(slots.from(), slots.to(), List.of(0, 1, 2))));
+        await(() -> RangeMoves.areDone(cluster));
+    }
+
+    private void rollBackTo(List<SimDisk.Image> earlier) {
         cluster.nodes.forEach(node -> node.host.crash());
         cluster.nodes.forEach(node -> node.host.disk().restore(earlier.get(node.id())));
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
-
-        assertThat(SimHttp.errorIn(call(http, path.formatted(id, 3), body))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
     @Test
