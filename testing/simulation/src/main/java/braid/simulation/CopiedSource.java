@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.model.ShardRange;
+
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -71,7 +73,8 @@ final class CopiedSource {
 
     private @Nullable Reader reader;
     private Table table;
-    private long nextAtMicros;
+    private long readThrough;
+ private long nextAtMicros;
     private long growsUntilMicros;
     private long highestEpoch;
     private int highestCheckpoint;
@@ -197,7 +200,16 @@ final class CopiedSource {
         }
         Reader last = cluster.world.await(client.openReader(options()));
         reader = last;
+        readThrough = 0;
         last.onReady(() -> readOn(last));
+        if (cluster.plan.hasMoves()) {
+            // The way through many ended shards can take longer than this run's retention keeps the last changes.
+            long lastMove = cluster.history.shards().ranges().stream()
+                    .mapToLong(ShardRange::since)
+                    .max()
+                    .orElseThrow();
+            cluster.await("the reader to pass the moves", () -> readThrough >= lastMove, state);
+        }
         for (int key = 0; key < KEYS; key++) {
             for (Table each : tables) {
                 add(each, key);
@@ -242,6 +254,7 @@ final class CopiedSource {
         try {
             for (Batch batch; reader == own && (batch = own.poll()) != null; ) {
                 batch.forEach(this::take);
+ readThrough = batch.cursor().position().stamp();
             }
         } catch (BraidException refusal) {
             reader = null;
