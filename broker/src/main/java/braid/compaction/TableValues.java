@@ -6,14 +6,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.compaction.CompactionProtocol.RequireValues;
+import braid.history.StoredFile;
 import braid.host.Loop;
 import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.model.TableStamps;
 import braid.peer.Peers;
 import braid.shard.Registers;
 import braid.shard.Shard;
@@ -25,11 +28,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,11 @@ public record TableValues(Shard shard, int table) {
             long through,
             long discarded,
             @Nullable Gap gap) {
+        /** Returns whether this is what an ended shard lists once its successors have taken over. It never compacts the table again. */
+        boolean isReleased() {
+            return through == Long.MAX_VALUE;
+        }
+
         Listing with(Gap newer) {
             return new Listing(files, through, discarded, newer);
         }
@@ -140,11 +148,47 @@ public record TableValues(Shard shard, int table) {
     }
 
     /** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
-    public static boolean allowTrim(Shard shard, Catalog catalog, IntToLongFunction throughOfTable) {
+    public static boolean allowTrim(Shard shard, Catalog catalog, TableStamps through) {
+        return blocking(shard, catalog, through).findAny().isEmpty();
+    }
+
+    /** Returns as much of a trim as can be made now. Full disks may have no room to compact the rest before that. */
+    public static TableStamps compactedPartOf(Shard shard, Catalog catalog, TableStamps through) {
+        OptionalLong compacted = blocking(shard, catalog, through)
+                .mapToLong(TableValues::through)
+                .min();
+        return compacted.isEmpty()
+                ? through
+                : through.atMost(shard.logs().history().endedFiles().stream()
+                        .mapToLong(StoredFile::end)
+                        .filter(end -> end <= compacted.getAsLong())
+                        .reduce(Stamps.NONE, Math::max));
+    }
+
+    private static Stream<TableValues> blocking(Shard shard, Catalog catalog, TableStamps through) {
         return Stream.concat(tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
                 .distinct()
                 .map(table -> new TableValues(shard, table))
-                .allMatch(values -> !values.areKept(catalog) || values.reach(throughOfTable.applyAsLong(values.table)));
+                .filter(values -> values.areKept(catalog) && !values.reach(through.of(values.table)));
+    }
+
+    /** Returns whether an ended shard has values or snapshots that it has yet to give up. */
+    static boolean remainIn(Shard shard) {
+        return tablesIn(shard).stream().anyMatch(table -> new TableValues(shard, table).remain());
+    }
+
+    boolean remain() {
+        return (listing() != null && !isReleased()) || !points().equals(SnapshotPoints.NONE);
+    }
+
+    boolean isReleased() {
+        Listing listing = listing();
+        return listing != null && listing.isReleased();
+    }
+
+    /** Returns the stamp up to which the shard's partitions had their changes in other shards, or 0. */
+    long inheritedThrough() {
+        return shard.span().predecessors().stream().mapToLong(ShardRange::until).reduce(Stamps.NONE, Math::max);
     }
 
     String nameIn(Catalog catalog) {
@@ -255,6 +299,16 @@ public record TableValues(Shard shard, int table) {
 
     Registers.Put toSet(Listing listing) {
         return new Registers.Put(keyOf("files"), versionOf("files"), Records.encode(Listing.class, listing));
+    }
+
+    /** Gives up the files and snapshots of an ended shard. */
+    List<Registers.Put> toPassOn(long discarded) {
+        return List.of(
+                toSet(new Listing(List.of(), Long.MAX_VALUE, discarded, null)),
+                toSet(SnapshotPoints.NONE),
+                toRelease(Lane.FLUSH, Registers.Put.ANY),
+                toRelease(Lane.MERGE, Registers.Put.ANY),
+                toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
     }
 
     Registers.Put toUnlist() {
