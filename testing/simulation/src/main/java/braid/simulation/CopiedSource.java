@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import braid.model.ShardRange;
-
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -16,6 +14,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -74,7 +73,7 @@ final class CopiedSource {
     private @Nullable Reader reader;
     private Table table;
     private long readThrough;
- private long nextAtMicros;
+    private long nextAtMicros;
     private long growsUntilMicros;
     private long highestEpoch;
     private int highestCheckpoint;
@@ -254,7 +253,7 @@ final class CopiedSource {
         try {
             for (Batch batch; reader == own && (batch = own.poll()) != null; ) {
                 batch.forEach(this::take);
- readThrough = batch.cursor().position().stamp();
+                readThrough = batch.cursor().position().stamp();
             }
         } catch (BraidException refusal) {
             reader = null;

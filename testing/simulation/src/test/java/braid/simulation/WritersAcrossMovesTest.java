@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import braid.model.ShardRange;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -10,6 +8,7 @@ import braid.client.ReadOptions;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.model.ErrorCode;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.WriteProtocol;
