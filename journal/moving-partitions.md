@@ -78,6 +78,7 @@ The first five were in 27879dc0 too, and were found by reading.
 | Kafka consumers stalled | The recovery of a successor put all groups in doubt, though it holds none. | Only that of a founding shard does. |
 | Seed 692: 80 moves a minute | The spread moved a shard, and the repair copied it elsewhere. | Only founding shards are spread by copying. |
 | Seed 1054: a writer was not told | It took `MOVED` as proof that the shard had its writes. The disks were rolled back between that answer and the new map. | It asks the ended shard once more, after it has opened the successor. That costs a move one round trip. |
+| Seed 1395: a new Kafka producer was ended | Left-out nodes returned with a successor that had never begun, and it reported recoveries of the history that was given up. | Any successor that the catalog lacks reports none. |
 | An HTTP writer was not told | After a rollback that nobody names, a shard's number is used again for other slots. | A point from before its shard began is checked. |
 
 The HTTP fault was a wrong guess at seed 1054, whose writer was the library's. It turned out to be real as well.

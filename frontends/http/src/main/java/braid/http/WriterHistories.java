@@ -70,8 +70,7 @@ final class WriterHistories {
         return Futures.all(writer.reached().entrySet().stream()
                 .filter(point -> {
                     ShardRange left = map.range(point.getKey());
-                    boolean isGone = left == null || point.getValue().stamp() <= left.since();
-                    return isGone
+                    return left == null || point.getValue().stamp() <= left.since()
                             || (!left.isOpen()
                                     && unwritten.stream().anyMatch(next -> next.overlaps(left.from(), left.to())));
                 })
