@@ -70,7 +70,8 @@ final class WriterHistories {
         return Futures.all(writer.reached().entrySet().stream()
                 .filter(point -> {
                     ShardRange left = map.range(point.getKey());
-                    return left == null || point.getValue().stamp() <= left.since()
+                    return left == null
+                            || point.getValue().stamp() <= left.since()
                             || (!left.isOpen()
                                     && unwritten.stream().anyMatch(next -> next.overlaps(left.from(), left.to())));
                 })
