@@ -48,6 +48,20 @@ Wrong guesses:
   The load now ends, as in the main run. That the disk was simply too slow is likely, but was not measured.
 - Checkpoints were first ordered by position. One that was made before any change kept the old position, and then outranked those of a writer that started over.
 
+## Two losses that an independent test found
+
+Both acknowledged a change that was never saved, as a repeat.
+
+**A table's name was used again.** A write to a dropped table failed, and later positions were saved in other shards. The new table put the key into one of those, whose mark had passed it.
+
+| Option | Verdict |
+| --- | --- |
+| A mark for each table | Not built. It would save the change, but a batch below the shard's mark cannot be chained by position, and the marks would grow with names times tables. |
+| A mark holds the highest table id under it, and a change of a newer table that it covers is refused | Not enough alone: a writer that still knows the old table can raise that id through a third table. |
+| **The same, and any drop ends every claim** | Chosen. A name is used again only after every shard has the drop, so no epoch knows two tables of one name. The price is that a drop makes all named writers open again. |
+
+**Over HTTP, `after` was compared with the checkpoint of a lost history.** So a second request could overtake the first, whose changes were then dropped. Until a checkpoint ends the lost history, only a request with an empty `after` is taken.
+
 ## What remains
 
 - A rollback that nobody names goes unnoticed if it takes acknowledged changes but no checkpoint, and the writer sends that shard nothing more before its next checkpoint.

@@ -42,7 +42,7 @@ final class NamedBatches {
         WriterMarks marks = new WriterMarks(shard, catalog, span.name());
         try {
             require(span.name().length() <= NAME_CHARS, "A writer's name has at most %d characters.", NAME_CHARS);
-            Put mark = marks.moveTo(span.epoch(), span.through());
+            Put mark = marks.moveTo(span);
             NamedWriterProtocol.requireNext(span.after(), span.through());
             if (!span.after().equals(comingPosition(marks))) {
                 throw marks.forgotten("is not at the position that this batch follows");

@@ -14,6 +14,7 @@ import braid.protocol.NamedWriterProtocol.Checkpoint;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
@@ -46,8 +47,9 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
      * @param since a stamp that the shard had closed when it took the bid
      * @param firstHistory that of the name's first bid here
      * @param fromSlot where the shard's slots begin
+     * @param drops how many partitions had been dropped with their tables
      */
-    private record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot) {}
+    private record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops) {}
 
     /** Only the name's home shard has one. */
     private record Saved(long epoch, long number, int history, Checkpoint checkpoint) {}
@@ -91,7 +93,8 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
                 shard.closedStamp(),
                 held == null ? bid.history() : held.firstHistory,
                 request.fromSlot(),
-                request.toSlot());
+                request.toSlot(),
+ catalog.droppedTables().partitions());
         List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
         ShardMarks marks = marks();
         marks.marks().stream() // Inherited marks that the shard's own has reached say nothing more.
@@ -144,6 +147,9 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
         if (claim == null || claim.bid.epoch() < epoch) {
             return forgotten("does not know this epoch: the name was dropped, or the shard is new or has lost data");
         }
+        if (catalog.droppedTables().partitions() > claim.drops) {
+            return forgotten("has seen the drop of a table, whose name may now be another's");
+        }
         int known = claim.bid.recoveries();
         Batch fromClaim = new Batch(shard.id(), 0, claim.since, 1, 0, Bytes.EMPTY, true, known);
         return catalog.recoveries().stream().skip(known).anyMatch(WriterMarks::mayLoseChanges)
@@ -168,9 +174,9 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     /** Returns what moves the shard's own mark, or throws if the epoch may not write. */
-    Put moveTo(long epoch, Bytes position) {
-        Claim claim = require(epoch);
-        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, position);
+    Put moveTo(Span span) {
+        Claim claim = require(span.epoch());
+        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, span.through(), span.newestTable());
         return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
     }
 

@@ -235,7 +235,14 @@ public final class Writer {
                 return;
             }
         }
-        if (spans == null || spans.chain(write)) {
+        boolean isNew;
+        try {
+            isNew = spans == null || spans.chain(write);
+        } catch (BraidException refusal) {
+            outcomes.fail(List.of(write), refusal);
+            return;
+        }
+        if (isNew) {
             sessions.add(write);
         } else {
             outcomes.skip(write);

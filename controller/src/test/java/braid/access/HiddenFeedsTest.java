@@ -466,9 +466,9 @@ final class HiddenFeedsTest {
         WriteAuthorizer authorizer = new WriteAuthorizer(null, token);
         Batch plain = new Batch(0, 1, 0, 1, 0, Bytes.EMPTY, false);
 
-        assertThat(authorizer.refusalOf(plain.spanning(new Span("orders", 1, Bytes.EMPTY, Bytes.utf8("1")))))
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("orders", 1, Bytes.EMPTY, Bytes.utf8("1"), 0))))
                 .isNull();
-        assertThat(authorizer.refusalOf(plain.spanning(new Span("outbox", 1, Bytes.EMPTY, Bytes.utf8("1")))))
+        assertThat(authorizer.refusalOf(plain.spanning(new Span("outbox", 1, Bytes.EMPTY, Bytes.utf8("1"), 0))))
                 .extracting(BraidException::code)
                 .isEqualTo(ErrorCode.FORBIDDEN);
     }

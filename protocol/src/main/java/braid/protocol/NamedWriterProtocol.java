@@ -7,6 +7,7 @@ import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.Table;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -32,15 +33,16 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * older epoch with {@code CONFLICT}, and with {@code WRITER_FORGOTTEN} any other claim or mark than its own.
      *
      * @param after the shard's own mark, or empty if it has none
+     * @param newestTable the highest id of a table in this batch or under the shard's marks
      */
-    public record Span(String name, long epoch, Bytes after, Bytes through) {}
+    public record Span(String name, long epoch, Bytes after, Bytes through, int newestTable) {}
 
     /**
      * A name's changes up to a position are saved, for a range of slots.
      *
      * @param origin the shard that saved them. A shard that took over slots also keeps the marks of their former shards.
      */
-    public record Mark(int origin, long fromSlot, long toSlot, Bytes position) {}
+    public record Mark(int origin, long fromSlot, long toSlot, Bytes position, int newestTable) {}
 
     public record ShardMarks(int shard, List<Mark> marks) {
         /** Returns the position at which the shard's next {@link Span} must begin. */
@@ -52,8 +54,29 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
                     .orElse(Bytes.EMPTY);
         }
 
+        /** Returns the highest id of a table that the name has written here, or -1. */
+        public int newestTable() {
+            return marks.stream().mapToInt(Mark::newestTable).max().orElse(-1);
+        }
+
+        /**
+         * Returns whether a change is saved. Throws if the marks passed it while its table's name was another table's, which
+         * may have had it in another shard. No epoch outlasts a drop, so the table that has the name now is newer than all of theirs.
+         */
+        public boolean haveSaved(Table table, int partition, Bytes position) {
+            boolean isCovered = cover(table.slotOf(partition), position);
+            if (isCovered && table.id() > newestTable()) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND,
+                        ("The writer passed this position before the present table '%s' was made, so the change cannot be saved there."
+                                        + " Leave it out, give it a higher position, or copy the source under a new name.")
+                                .formatted(table.name()));
+            }
+            return isCovered;
+        }
+
         /** Returns whether the change with a position, in one of the shard's slots, is saved. */
-        public boolean cover(long slot, Bytes position) {
+        boolean cover(long slot, Bytes position) {
             for (Mark mark : marks) {
                 if (mark.fromSlot <= slot && slot < mark.toSlot && compare(position, mark.position) <= 0) {
                     return true;

@@ -14,9 +14,9 @@ class ShardMarksTest {
         ShardMarks merged = new ShardMarks(
                 7,
                 List.of(
-                        new Mark(0, 0, 50, position(9)),
-                        new Mark(1, 50, 100, position(3)),
-                        new Mark(7, 0, 100, position(5))));
+                        new Mark(0, 0, 50, position(9), 0),
+                        new Mark(1, 50, 100, position(3), 0),
+                        new Mark(7, 0, 100, position(5), 0)));
 
         assertThat(merged.own()).isEqualTo(position(5));
         assertThat(merged.cover(49, position(9))).isTrue();

@@ -105,6 +105,11 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
             Owners owners,
             WriterFound found,
             Function<Part, CompletableFuture<?>> sender) {
+        if (found.lostHistory() && after.length() > 0) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Changes before the writer's checkpoint may be lost. Send the source again, beginning with an empty 'after'.");
+        }
         Bytes checkpointed =
                 found.checkpoint() == null ? Bytes.EMPTY : found.checkpoint().position();
         if (NamedWriterProtocol.compare(after, checkpointed) > 0) {
@@ -122,7 +127,7 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
             if (!marksOf(marks, owners.shardOf(table, partitions[line]))
-                    .cover(table.slotOf(partitions[line]), position)) {
+                    .haveSaved(table, partitions[line], position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;
             }
@@ -130,7 +135,7 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int count = saved;
         return Futures.all(parts.byShard().entrySet().stream()
                         .map(shard -> sendInOrder(
-                                shard.getValue(), marksOf(marks, shard.getKey()).own(), ends, sender))
+                                shard.getValue(), marksOf(marks, shard.getKey()), table, ends, sender))
                         .toList())
                 .handle((all, error) -> {
                     if (error != null) {
@@ -141,11 +146,12 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
     }
 
     private CompletableFuture<Void> sendInOrder(
-            List<Part> parts, Bytes mark, Map<Part, Bytes> ends, Function<Part, CompletableFuture<?>> sender) {
+            List<Part> parts, ShardMarks marks, Table table, Map<Part, Bytes> ends, Function<Part, CompletableFuture<?>> sender) {
         CompletableFuture<Void> earlier = completedFuture(null);
-        Bytes reached = mark;
+        Bytes reached = marks.own();
+ int newestTable = Math.max(marks.newestTable(), table.id());
         for (Part part : parts) {
-            Span span = new Span(name, epoch, reached, requireNonNull(ends.get(part)));
+            Span span = new Span(name, epoch, reached, requireNonNull(ends.get(part)), newestTable);
             part.setSpan(span);
             reached = span.through();
             earlier = earlier.thenCompose(done -> sender.apply(part).thenAccept(ack -> {}));

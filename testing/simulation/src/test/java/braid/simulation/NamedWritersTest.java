@@ -3,6 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import braid.client.Admin;
 import braid.client.Change;
 import braid.client.NamedWriter;
 import braid.client.ReadOptions;
@@ -18,8 +19,10 @@ import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +78,22 @@ class NamedWritersTest extends Story {
     }
 
     @Test
+    void afterALossNoHttpRequestPassesTheFirstByTheOldCheckpoint() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 10);
+        world.await(first.checkpoint(Bytes.EMPTY));
+        restore(backUp(), Duration.ZERO);
+        String write = "POST /v1/tables/orders/changes?as=outbox&epoch=" + open().epoch() + "&after=";
+        String line = "{\"position\": \"%04d\", \"key\": \"k\", \"value\": \"v\"}";
+
+        assertThat(errorOf(write + "0004", line.formatted(5))).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(errorOf(write, line.formatted(4))).isNull();
+        assertThat(errorOf(write + "0005", line.formatted(6))).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(errorOf(write + "0004", line.formatted(5))).isNull();
+    }
+
+    @Test
     void aDroppedNameIsNotListedAndStartsAnewWithAHigherEpoch() {
         start(3, 3, 20, 1);
         NamedWriter first = open();
@@ -98,6 +117,33 @@ class NamedWritersTest extends Story {
         assertThat(second.lastCheckpoint()).isEmpty();
         copy(second, 0, 10);
         assertThat(saved()).hasSize(20);
+    }
+
+    @Test
+    void aChangeForATableThatWasMadeAnewIsNotTakenForARepeat() {
+        start(3, 3, 20, 1);
+        Admin admin = cluster.operator.admin();
+        world.await(admin.createTable("stock", 20, "", 1));
+        NamedWriter first = open();
+        first.put("stock", Bytes.utf8("key"), Bytes.utf8("0"), position(0));
+        copy(first, 1, 50);
+        world.await(admin.previewDropTable("stock").thenCompose(admin::dropTable));
+        pass(5);
+        world.await(admin.createTable("stock", 7, "", 1));
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> copy(first, 50, 60));
+        NamedWriter second = open();
+        second.put("stock", Bytes.utf8("key"), Bytes.utf8("0"), position(0));
+        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(second.checkpoint(Bytes.EMPTY)));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            NamedWriter next = open();
+            copy(next, 1, 60);
+            next.put("stock", Bytes.utf8("key"), Bytes.utf8("0"), position(60));
+            world.await(next.flush());
+        }
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(1, 60));
+        assertThat(read(ReadOptions.feed("stock").from(Start.earliest()).untilNow())).hasSize(1);
     }
 
     @Test
@@ -186,6 +232,13 @@ class NamedWritersTest extends Story {
 
     private NamedWriter open() {
         return world.await(cluster.client(cluster.newHost("copier")).openNamedWriter("outbox"));
+    }
+
+    private ErrorCode errorOf(String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        SimHttp http = new SimHttp(cluster, "http");
+        http.host.loop().execute(() -> http.call(request, body, answer::complete));
+        return SimHttp.errorIn(world.await(answer));
     }
 
     private List<WriterInfo> list() {
