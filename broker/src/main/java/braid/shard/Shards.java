@@ -84,6 +84,11 @@ public final class Shards {
             return CompletableFuture.completedFuture(null);
         }
 
+        /** Returns whether an ended shard still has something, besides its changes, that readers or its successors may want. */
+        default boolean hasRemains(Shard shard) {
+            return false;
+        }
+
         /** Returns whether a lack is more than a new file on its way. */
         default boolean hasDamage(Shard shard) {
             return false;
@@ -287,6 +292,10 @@ public final class Shards {
         }
         requireDiskSpace(shard, bytes);
         shard.requireRoom();
+    }
+
+    boolean hasRemains(Shard shard) {
+        return observers.stream().anyMatch(observer -> observer.hasRemains(shard));
     }
 
     CompletableFuture<?> fetchNamedFiles(Shard shard) {

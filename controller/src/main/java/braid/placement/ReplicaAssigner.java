@@ -134,7 +134,7 @@ public final class ReplicaAssigner {
         Function<List<Holding>, PlacementPlanner> planner =
                 some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled);
         Worker worker = context.host().worker(PlacementPlanner.WORKER);
-        if (!context.config().tuning().moves().areOn() || !RangeMover.isPossible(catalog)) {
+        if (!context.config().tuning().moves().areOn()) {
             return worker.submit(
                     () -> new Plan(members, holdings, planner.apply(holdings).plan(), List.of()));
         }
@@ -144,8 +144,9 @@ public final class ReplicaAssigner {
         Set<Integer> leaving = mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
         // These have no history left, but still keep groups and intakes.
         List<Holding> retired = holdings.stream()
-                .filter(holding ->
-                        holding.shard() != Catalog.SHARD && catalog.shardMap().range(holding.shard()) == null)
+                .filter(holding -> holding.shard() != Catalog.SHARD
+                        && holding.shard() < catalog.foundingShards()
+                        && catalog.shardMap().range(holding.shard()) == null)
                 .toList();
         return worker.submit(() -> {
             List<Holding> repairs = new PlacementPlanner(
