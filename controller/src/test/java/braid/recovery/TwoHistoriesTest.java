@@ -53,6 +53,7 @@ class TwoHistoriesTest {
     @Test
     void copiesFromBeforeTheMeetingAreTheWayBack() {
         recoverTwice(Duration.ofDays(3));
+        cluster.runFor(1_000); // Each node is to have changes to save, and a write is acknowledged once two have it.
         cluster.kill(0, 1, 3);
         List<SimDisk.Image> copies = Stream.of(0, 1, 2, 3)
                 .map(node -> cluster.host(node).disk().copy())
