@@ -94,7 +94,7 @@ record WriterMarks(Shard shard, Catalog catalog, String name) {
                 held == null ? bid.history() : held.firstHistory,
                 request.fromSlot(),
                 request.toSlot(),
- catalog.droppedTables().partitions());
+                catalog.droppedTables().partitions());
         List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
         ShardMarks marks = marks();
         marks.marks().stream() // Inherited marks that the shard's own has reached say nothing more.

@@ -126,16 +126,15 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int saved = 0;
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
-            if (!marksOf(marks, owners.shardOf(table, partitions[line]))
-                    .haveSaved(table, partitions[line], position)) {
+            if (!marksOf(marks, owners.shardOf(table, partitions[line])).haveSaved(table, partitions[line], position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;
             }
         }
         int count = saved;
         return Futures.all(parts.byShard().entrySet().stream()
-                        .map(shard -> sendInOrder(
-                                shard.getValue(), marksOf(marks, shard.getKey()), table, ends, sender))
+                        .map(shard ->
+                                sendInOrder(shard.getValue(), marksOf(marks, shard.getKey()), table, ends, sender))
                         .toList())
                 .handle((all, error) -> {
                     if (error != null) {
@@ -146,10 +145,14 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
     }
 
     private CompletableFuture<Void> sendInOrder(
-            List<Part> parts, ShardMarks marks, Table table, Map<Part, Bytes> ends, Function<Part, CompletableFuture<?>> sender) {
+            List<Part> parts,
+            ShardMarks marks,
+            Table table,
+            Map<Part, Bytes> ends,
+            Function<Part, CompletableFuture<?>> sender) {
         CompletableFuture<Void> earlier = completedFuture(null);
         Bytes reached = marks.own();
- int newestTable = Math.max(marks.newestTable(), table.id());
+        int newestTable = Math.max(marks.newestTable(), table.id());
         for (Part part : parts) {
             Span span = new Span(name, epoch, reached, requireNonNull(ends.get(part)), newestTable);
             part.setSpan(span);

@@ -143,7 +143,8 @@ class NamedWritersTest extends Story {
             world.await(next.flush());
         }
         assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(1, 60));
-        assertThat(read(ReadOptions.feed("stock").from(Start.earliest()).untilNow())).hasSize(1);
+        assertThat(read(ReadOptions.feed("stock").from(Start.earliest()).untilNow()))
+                .hasSize(1);
     }
 
     @Test
