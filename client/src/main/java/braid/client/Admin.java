@@ -86,17 +86,18 @@ public final class Admin {
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean unaligned;
     private final TableRetention retention;
+private final boolean keepsLatest;
 
     Admin(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null), false, TableRetention.DEFAULT);
+        this(client, () -> CompletableFuture.completedFuture(null), false, TableRetention.DEFAULT, false);
     }
 
     private Admin(
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
-            boolean unaligned,
-            TableRetention retention) {
+            boolean unaligned, TableRetention retention, boolean keepsLatest) {
         this.retention = retention;
+this.keepsLatest = keepsLatest;
         this.unaligned = unaligned;
         this.client = client;
         this.stillWanted = stillWanted;
@@ -104,7 +105,7 @@ public final class Admin {
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Admin(client, check, unaligned, retention);
+        return new Admin(client, check, unaligned, retention, keepsLatest);
     }
 
     /**
@@ -112,13 +113,18 @@ public final class Admin {
      * topics of the same size. Otherwise those get {@linkplain Feed#hasTopic none}, since a join by partition would miss rows.
      */
     public Admin unaligned() {
-        return new Admin(client, stillWanted, true, retention);
+        return new Admin(client, stillWanted, true, retention, keepsLatest);
     }
 
     /** Returns an admin whose new tables have a retention of their own. */
     public Admin keeping(TableRetention own) {
-        return new Admin(client, stillWanted, unaligned, own);
-    }
+        return new Admin(client, stillWanted, unaligned, own, keepsLatest);
+}
+
+/** Returns an admin whose new tables {@linkplain #keepLatest keep their latest values} from the start. */
+public Admin keepingLatest() {
+return new Admin(client, stillWanted, unaligned, retention, true);
+}
 
     public Sources sources() {
         return new Sources(client, this);
@@ -142,7 +148,7 @@ public final class Admin {
     public CompletableFuture<Feed> createTable(
             String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
         return once(ticket -> new CreateTable(
-                        ticket, name, partitions, delimiter, streams, false, partitioner, unaligned, retention))
+                        ticket, name, partitions, delimiter, streams, false, partitioner, unaligned, retention, keepsLatest))
                 .thenApply(Created::feed);
     }
 
@@ -160,7 +166,7 @@ public final class Admin {
     /** Does the same, and says how the table's producers must place keys. */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions, Partitioner partitioner) {
         return once(ticket -> new CreateTable(
-                        ticket, name, partitions, "", partitions, true, partitioner, unaligned, retention))
+                        ticket, name, partitions, "", partitions, true, partitioner, unaligned, retention, keepsLatest))
                 .thenApply(Created::feed);
     }
 

@@ -42,10 +42,9 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             boolean pinned,
             Partitioner partitioner,
             boolean unaligned,
-            TableRetention retention)
-            implements Request<Created> {
+            TableRetention retention, boolean keepsLatest) implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
-            this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false, TableRetention.DEFAULT);
+            this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false, TableRetention.DEFAULT, false);
         }
     }
 

@@ -88,7 +88,7 @@ final class AdminRoutes {
         Partitioner partitioner =
                 body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
         CompletableFuture<Feed> table = TableView.create(
-                creator(exchange, body).keeping(retention),
+                keep.forNewTables(creator(exchange, body).keeping(retention)),
                 body.text("name"),
                 body.number("partitions"),
                 partitionBy,
@@ -96,8 +96,7 @@ final class AdminRoutes {
                 partitioner);
         exchange.reply(
                 CREATED,
-                table.thenCompose(own -> keep.applyToNew(admin(exchange), own))
-                        .thenApply(own -> TableView.of(own, retention, keep)));
+                table.thenApply(own -> TableView.of(own, retention, keep)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {

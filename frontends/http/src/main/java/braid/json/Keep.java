@@ -3,7 +3,6 @@ package braid.json;
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
-import braid.model.Feed;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,12 +25,10 @@ public enum Keep {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Has a table that was just created keep this. */
-    public CompletableFuture<Feed> applyToNew(Admin admin, Feed own) {
-        return this == LATEST
-                ? admin.keepLatest(own.name()).thenApply(done -> own)
-                : CompletableFuture.completedFuture(own);
-    }
+/** Returns an admin whose new tables keep this. */
+public Admin forNewTables(Admin admin) {
+return this == LATEST ? admin.keepingLatest() : admin;
+}
 
     CompletableFuture<Void> applyTo(Admin admin, String table, boolean complete) {
         if (this == CHANGES) {

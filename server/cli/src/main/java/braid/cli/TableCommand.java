@@ -107,13 +107,13 @@ final class TableCommand {
             TableRetention kept = retention.choice().forNewTable();
             Keep values = Keep.parse(keep);
             Feed own = client.await(TableView.create(
-                    unaligned.adminOf(client).keeping(kept),
+                    values.forNewTables(unaligned.adminOf(client).keeping(kept)),
                     name,
                     partitions == null ? byDefault : partitions,
                     partitionBy,
                     streams.count(),
                     Partitioner.parse(partitioner)));
-            TableView table = TableView.of(client.await(values.applyToNew(client.admin(), own)), kept, values);
+            TableView table = TableView.of(own, kept, values);
             output().print(
                             table,
                             "Created table %s with %s. Its own feed has %s.%s"

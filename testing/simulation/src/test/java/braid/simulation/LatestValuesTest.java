@@ -537,8 +537,7 @@ assertThat(start.position().stamp()).isBetween(ended.get(0).until(), ended.get(1
     @Test
     void theLargestValuesAreKeptAndRead() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(RETENTION_SECONDS)), SMALL), 1, 1);
-        world.await(cluster.operator.admin().createTable("blobs", 1));
-        world.await(cluster.operator.admin().keepLatest("blobs"));
+        world.await(cluster.operator.admin().keepingLatest().createTable("blobs", 1));
         NamedWriter blobs = world.await(cluster.operator.openNamedWriter("blobs"));
         List<Bytes> values = new ArrayList<>();
         for (int i = 0; i < 2; i++) {
