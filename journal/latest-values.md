@@ -69,8 +69,6 @@ The snapshot's stamp lay between those ends. Now a snapshot has expired only if 
 
 No snapshot had a wrong row, and none was refused as incomplete.
 
-FIGURES
-
 ## Figures of the first build, 27879dc0
 
 From `experiments/snapshots`: three nodes with heaps of 512 MB, 1,024 partitions, values of 100 bytes of which a third is random, a tenth replaced and a tenth deleted. The machine was shared, with a load of 45 to 90 on 32 cores,
