@@ -56,6 +56,10 @@ The limit alone is no guard. pgjdbc allocates whatever a message's header says, 
 
 A wrong turn: the limit was first checked in the capture, which broke its own test of a 6.4 MB row with its old value. It belongs to the sink.
 
+## Checks
+
+Two faults were put in, and a test failed for each: a sweep's positions without the epoch, and progress that claims 1.5 s too much. No test was shown to fail for leaving out the closing of the shards alone.
+
 ## Figures
 
 [Performance](../docs/performance.md#from-postgresql) has them; they are of 6353257c, and the machine's CPUs waited 1.0 to 1.6 s for their host in each run of 135 s.
