@@ -23,6 +23,8 @@ final class TickNeed {
     /** Not a number until it is worked out for the present catalog. */
     private double replicasOfMachine = Double.NaN;
 
+    private long nodesOfMachine = 1;
+
     private long entries;
     private long batches;
     private long commits;
@@ -63,7 +65,8 @@ final class TickNeed {
     long reserveMicros() {
         if (Double.isNaN(replicasOfMachine)) {
             double replicas = catalog.shardMap().now().shards().size() * COPIES;
-            replicasOfMachine = replicas * countNodesOfMachine() / Math.max(COPIES, catalog.nodes());
+            nodesOfMachine = countNodesOfMachine();
+            replicasOfMachine = replicas * nodesOfMachine / Math.max(COPIES, catalog.nodes());
         }
         return BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0);
     }
@@ -82,7 +85,7 @@ final class TickNeed {
             double perCore = (double) (used.perCoreMicros() - before.perCoreMicros()) / period;
             loop = used.loopMicros() > 0 ? loop : forRounds; // Where no time is measured, the price stands for it.
             double cores = Math.max(loop, perCore * host.cores());
-            double busy = Math.max(perCore, machineBusy(cores));
+            double busy = coresBusy(perCore, cores);
             double commit = (double) commitMicros / Math.max(1, commits);
             average = BatchInterval.smoothed(
                     average > 0 ? average : tick,
@@ -100,9 +103,14 @@ final class TickNeed {
     }
 
     /** No tick relieves a machine of other programs. So it counts only as far as all nodes, and clients as busy as they, could fill it. */
-    private double machineBusy(double ownCores) {
+    private double coresBusy(double perCore, double ownCores) {
         MachineLoad machine = host.machineLoad();
-        return machine == null ? 0 : Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
+        if (machine == null) {
+            return perCore;
+        }
+        double busy = Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
+        double withheld = Math.max(0, machine.withheldCores()) / machine.cores();
+        return nodesOfMachine > 1 ? Math.max(perCore, busy) : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy), withheld);
     }
 
     /** Returns how many nodes have this one's host name. */

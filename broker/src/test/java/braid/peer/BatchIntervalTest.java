@@ -57,6 +57,11 @@ class BatchIntervalTest {
     }
 
     @Test
+    void aNodeWithAMachineToItselfMayFillThreeQuartersWhateverItsHostWithholds() {
+        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.95, 0.2), 1, 0)).isCloseTo(10_000, within(1.0));
+    }
+
+    @Test
     void aNodeThatIsFullOfOtherWorkDoesNotLengthenTheTickForCheapRounds() {
         assertThat(new Node(20_000).settle(1, 200)).isEqualTo(2_000);
         assertThat(new Node(2_000).settle(1, 3_000)).isGreaterThan(15_000);

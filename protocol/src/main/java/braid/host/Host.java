@@ -28,8 +28,8 @@ public interface Host extends Heap {
         return new CpuTime(0, 0);
     }
 
-    /** The cores on which the process may run, and how many of them some program uses or a virtual machine's host withholds. */
-    record MachineLoad(int cores, double busyCores) {}
+    /** The cores on which the process may run, and how many of them some program uses or a virtual machine's host withholds, and the latter alone. */
+    record MachineLoad(int cores, double busyCores, double withheldCores) {}
 
     /** Returns the mean since the last call, or null if it is not known. */
     default @Nullable MachineLoad machineLoad() {

@@ -27,6 +27,7 @@ final class BusyCores {
     private @Nullable BitSet allowedCores;
     private long lastIdle;
     private long lastTotal;
+    private long lastSteal;
 
     BusyCores(Path proc) {
         this.proc = proc;
@@ -45,11 +46,13 @@ final class BusyCores {
                     .toList();
             long idle = sum(cores, IDLE_COLUMN, IO_WAIT_COLUMN) - lastIdle;
             long total = sum(cores, 1, STEAL_COLUMN) - lastTotal;
+            long steal = sum(cores, STEAL_COLUMN, STEAL_COLUMN) - lastSteal;
+            lastSteal += steal;
             lastIdle += idle;
             lastTotal += total;
             return total <= 0 || idle < 0
                     ? null
-                    : new MachineLoad(cores.size(), (double) cores.size() * (total - idle) / total);
+                    : new MachineLoad(cores.size(), (double) cores.size() * (total - idle) / total, (double) cores.size() * steal / total);
         } catch (IOException | UncheckedIOException | NumberFormatException | IndexOutOfBoundsException notLinux) {
             return null;
         }

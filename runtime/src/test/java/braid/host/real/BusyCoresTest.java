@@ -18,7 +18,7 @@ class BusyCoresTest {
         BusyCores cores = new BusyCores(proc);
         String start = "500 0 0 500 0 0 0 0 0 0";
         writeStat(proc, start, start, start, start);
-        assertThat(cores.read()).isEqualTo(new MachineLoad(3, 1.5));
+        assertThat(cores.read()).isEqualTo(new MachineLoad(3, 1.5, 0));
 
         String waitingForTheDisk = "500 0 0 500 100 0 0 0 0 0";
         String idle = "500 0 0 600 0 0 0 0 0 0";
@@ -26,7 +26,7 @@ class BusyCoresTest {
         String stolen = "500 0 0 500 0 0 0 100 0 0";
         writeStat(proc, waitingForTheDisk, idle, busy, stolen);
 
-        assertThat(cores.read()).isEqualTo(new MachineLoad(3, 2));
+        assertThat(cores.read()).isEqualTo(new MachineLoad(3, 2, 1));
     }
 
     @Test
