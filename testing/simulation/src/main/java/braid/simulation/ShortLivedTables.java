@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restore or a forced recovery may lose writes and undo the drop, and the operator then repeats it. Only later writes must be
  * read then. Their sequence numbers still show whether any invoice, or any change of the new table, was trimmed.
+ *
+ * <p>In half of the runs all three keep their latest values. No key of the feed is written twice, so a reader from a snapshot must
+ * get every sequence number. Only a loss may make snapshots incomplete, and no replica keeps the values of the dropped table.
  */
 final class ShortLivedTables implements Readers {
     private static final int BURST = 15;
@@ -58,6 +62,8 @@ final class ShortLivedTables implements Readers {
     private final TableRetention retention;
     private final Feed mixed;
     private final ReusedTable drafts;
+    private final boolean keepValues;
+    private final Consumer<String> log;
     private final MarkedValues passing;
     private final MarkedValues lasting;
     private final List<Sent> sent = new ArrayList<>();
@@ -90,6 +96,12 @@ final class ShortLivedTables implements Readers {
         cluster.world.await(keepingAll.createTable("invoices", 6));
         this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
         this.mixed = cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
+        this.log = log;
+        this.keepValues = random.nextBoolean();
+        log.accept("the short-lived tables keep " + (keepValues ? "latest values" : "changes"));
+        for (String table : keepValues ? List.of("clicks", "invoices", ReusedTable.NAME) : List.<String>of()) {
+            cluster.world.await(admin.keepLatest(table));
+        }
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
@@ -133,7 +145,7 @@ final class ShortLivedTables implements Readers {
     @Override
     public void disturb() {
         if (readers.size() < MOST_READERS && random.nextBoolean()) {
-            readers.add(new MixedReader());
+            readers.add(new MixedReader(keepValues && random.nextBoolean()));
         } else if (!readers.isEmpty() && !settled) {
             MixedReader reader = cluster.pick(readers);
             reader.stalled = !reader.stalled;
@@ -145,7 +157,7 @@ final class ShortLivedTables implements Readers {
     public void settle() {
         settled = true;
         firstSafe = cluster.history.loss() == null ? 0 : sent.size();
-        readers.add(new MixedReader());
+        readers.add(new MixedReader(false));
         readers.forEach(reader -> {
             reader.stalled = false;
             reader.readOn();
@@ -173,7 +185,7 @@ final class ShortLivedTables implements Readers {
                     this::toString);
             firstSafe = sent.size() - BURST;
         }
-        MixedReader last = new MixedReader();
+        MixedReader last = new MixedReader(false);
         cluster.await(
                 "a last reader of the mixed feed",
                 () -> last.reader != null && last.lacking().isEmpty(),
@@ -181,6 +193,24 @@ final class ShortLivedTables implements Readers {
         check(
                 !last.ended || retention.limitsSize() || cluster.history.loss() != null,
                 "A reader expired though nothing was left to trim");
+        if (keepValues) {
+            verifySnapshot();
+        }
+    }
+
+    /** Trims may go on for a moment, and expire the first attempts. */
+    private void verifySnapshot() {
+        MixedReader[] last = {new MixedReader(true)};
+        cluster.await(
+                "a last snapshot of the mixed feed",
+                () -> {
+                    if (last[0].ended && !last[0].isIncomplete) {
+                        last[0] = new MixedReader(true);
+                    }
+                    return last[0].isIncomplete
+                            || (last[0].reader != null && last[0].lacking().isEmpty());
+                },
+                () -> "it lacks " + last[0].lacking());
     }
 
     @Override
@@ -206,7 +236,9 @@ final class ShortLivedTables implements Readers {
                 .skip(1)
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
-                        .flatMap(node -> passing.filesOn(node.host.disk(), "history." + shard + ".").stream()
+                        .flatMap(node -> Stream.concat(
+                                        passing.filesOn(node.host.disk(), "history." + shard + ".").stream(),
+                                        node.host.disk().list("latest." + shard + "." + drafts.oldId() + ".").stream())
                                 .map(file -> node.name() + "/" + file)))
                 .toList();
     }
@@ -225,21 +257,28 @@ final class ShortLivedTables implements Readers {
         private @Nullable Reader reader;
         private int sentBefore = Integer.MAX_VALUE;
         private boolean stalled;
+        private final boolean isOfSnapshot;
         private boolean ended;
+        private boolean isIncomplete;
 
-        MixedReader() {
-            ReadOptions options =
-                    ReadOptions.feed("mixed").from(Start.earliest()).bufferBytes(1_000);
+        MixedReader(boolean isOfSnapshot) {
+            this.isOfSnapshot = isOfSnapshot;
+            ReadOptions options = ReadOptions.feed("mixed")
+                    .from(isOfSnapshot ? Start.snapshot() : Start.earliest())
+                    .bufferBytes(1_000);
             Futures.whenDone(
                     host.loop(),
                     client.openReader(random.nextBoolean() ? options : options.wholeFeed()),
                     opened -> {
                         reader = opened;
-                        sentBefore = sent.size();
+                        sentBefore = isOfSnapshot ? 0 : sent.size();
                         opened.onReady(this::readOn);
                     },
                     refusal -> {
-                        check(refusal.isRetryable(), "The mixed feed could not be opened", refusal);
+                        check(
+                                isIncomplete(refusal) || refusal.isRetryable(),
+                                "The mixed feed could not be opened",
+                                refusal);
                         ended = true;
                     });
         }
@@ -251,12 +290,21 @@ final class ShortLivedTables implements Readers {
                 }
             } catch (BraidException refusal) {
                 check(
-                        refusal.code() == ErrorCode.CURSOR_EXPIRED
+                        isIncomplete(refusal)
+                                || refusal.code() == ErrorCode.CURSOR_EXPIRED
                                 || (refusal.code() == ErrorCode.CURSOR_UNSAFE && cluster.history.loss() != null),
                         "A reader of the mixed feed failed",
                         refusal);
                 ended = true;
             }
+        }
+
+        private boolean isIncomplete(BraidException refusal) {
+            isIncomplete = isOfSnapshot && refusal.code() == ErrorCode.CONFLICT && cluster.history.loss() != null;
+            if (isIncomplete) {
+                log.accept(refusal.getMessage());
+            }
+            return isIncomplete;
         }
 
         List<String> lacking() {
@@ -272,10 +320,12 @@ final class ShortLivedTables implements Readers {
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
             long before = last == null ? 0 : last.sequence();
             boolean followsOn = change.sequence() == before + 1
-                    || (last == null && change.table().equals("clicks"))
+                    || (last == null && change.table().equals("clicks") && !isOfSnapshot)
                     || (change.sequence() > before
                             && cluster.history.mayLackNumbers(
-                                    slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
+                                    slotOf(change),
+                                    last == null || last.isInSnapshot() ? 0 : last.stamp(),
+                                    change.stamp()));
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(
