@@ -110,7 +110,9 @@ final class TickNeed {
         }
         double busy = Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
         double withheld = Math.max(0, machine.withheldCores()) / machine.cores();
-        return nodesOfMachine > 1 ? Math.max(perCore, busy) : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy), withheld);
+        return nodesOfMachine > 1
+                ? Math.max(perCore, busy)
+                : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy), withheld);
     }
 
     /** Returns how many nodes have this one's host name. */

@@ -58,7 +58,8 @@ class BatchIntervalTest {
 
     @Test
     void aNodeWithAMachineToItselfMayFillThreeQuartersWhateverItsHostWithholds() {
-        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.95, 0.2), 1, 0)).isCloseTo(10_000, within(1.0));
+        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.95, 0.2), 1, 0))
+                .isCloseTo(10_000, within(1.0));
     }
 
     @Test

@@ -52,7 +52,10 @@ final class BusyCores {
             lastTotal += total;
             return total <= 0 || idle < 0
                     ? null
-                    : new MachineLoad(cores.size(), (double) cores.size() * (total - idle) / total, (double) cores.size() * steal / total);
+                    : new MachineLoad(
+                            cores.size(),
+                            (double) cores.size() * (total - idle) / total,
+                            (double) cores.size() * steal / total);
         } catch (IOException | UncheckedIOException | NumberFormatException | IndexOutOfBoundsException notLinux) {
             return null;
         }
