@@ -12,16 +12,16 @@ Eleven runs of 20 s on 48 servers, nine with six teams and two with 60, with var
 | --- | --- | --- | --- |
 | The commit's p50 | -0.37 | -0.69 to -0.20 | 11 |
 | The commit's p99 | -1.7 | -8.0 to -0.2 | 11 |
-| The wait's p50 | -0.7 | -1.3 to -0.3 | 11 |
+| The wait's p50 | -0.8 | -1.4 to -0.3 | 11 |
 | **The wait's p99** | **+1.5** | -1.4 to +11.8 | 4 |
 
-The commit gains less than the bare one did, since the spare already helps after 4 ms. The whole wait's p99 gains nothing, and the stage before the proxy was mostly a little longer.
+The commit gains less than the bare one did, since the spare already helps after 4 ms. The whole wait's p99 gains nothing, and the stage before the proxy was longer in six runs.
 My guess is that proxies are spare followers, so that they now sync in every round.
 
 With `speed/stalls.json` on one machine, at a tick of 6 ms, the commit's p99 fell from 15.9 to 11.7 ms and the wait's from 36.3 to 33.0, in one run. There the stalls stop whole nodes,
 for longer than the hedge. On 48 nodes of one machine, one run each on a noisy host, the servers took 11.5 cores in place of 9.7.
 
-**Not taken:** 0.7 ms of the median is not worth a sync in every round on a third of the nodes. It may be once proxies are no longer those nodes.
+**Not taken:** 0.8 ms of the median is not worth a sync in every round on a third of the nodes. It may be once proxies are no longer those nodes.
 
 A middle way fed the spare at once for two seconds after one slow commit, or after two. In `CostTest`, where a few commits in 200 are slow, the spare then synced 175 and 118 times in place of 25.
 So wherever it would help it is always on, and I dropped it untimed.
