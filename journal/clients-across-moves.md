@@ -41,7 +41,7 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | Check | Change | Argument |
 | --- | --- | --- |
 | `ClientHistory`, dense sequence numbers | A lost write of an ended, recovered shard may leave a gap. | Its successors have counted it, and their numbers stand. One gap for each such write at most. |
-| `ShortLivedTables`, dense sequence numbers | A gap is allowed between two changes if a recovered or restored shard with that slot ended between them. | The same. These writes are not in the history, so the size of the gap is not checked. |
+| `ShortLivedTables`, `ReusedTable`: dense sequence numbers | A gap is allowed between two changes if a recovered or restored shard with that slot ended between them. | The same. These writes are not in the history, so the size of the gap is not checked. |
 | `PartitionReading`, `KafkaGroupLog`: dense offsets | Offsets may skip, in all by no more than those writes. | Offsets are sums of sequence numbers. |
 | `AcknowledgedOffsets` | A write that was sent before an ended shard with its slot was recovered may change its offset. | That recovery begins an era for the whole Kafka partition, as that of any other shard of it does. |
 | `Loss`, `WriterReports`, `TeamLosses`: when a loss counts | A write to a successor follows a loss in its predecessor only if it was sent after that recovery was answered. | Until then nothing is lost, and the successor must serve. In the same shard the rule is as before. |
@@ -49,13 +49,14 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | `Veterans`: told in vain | The library may be told once in each open shard for each overlapping shard that lost a write of its own, left one in doubt, or is gone. | It keeps one point for a shard, not for a slot, so it cannot tell which successor the lost write belongs to. |
 | `Reading`, a start from the earliest | In an ended shard the start is one point for each partition, not for the shard. | It leaves out a partition whose later changes a successor has trimmed, or the reader would get a gap. No gap may follow a delivery in a partition. |
 | `SimCopier` | A named writer may get `WRITER_FORGOTTEN` without a loss. | A successor has no claim. Every change must still be saved once and in order. |
+| `CopiedSource`, in runs that trim | The last reader starts at the latest, not the earliest. | It must get the last changes within a retention of 1 s. In seed 5070 it took longer to pass the moves before them, and was rightly told that it had expired. Their sequence numbers still vouch for all before. |
 | `DisturbedRecovery` | The operator repeats the recovery while lost successors turn up. No founding shard may be among them. | A recovered catalog learns of them only from the shards. |
 
 ## What the random runs found
 
 | Seeds | Fault | Cause | Now |
 | --- | --- | --- | --- |
-| 115, 265, 275 | A Kafka producer that began after the last loss was ended. | Nodes that a recovery had left out returned with a successor that the catalog never had. It elected a leader, which told the catalog of the recoveries of its own abandoned history. | A successor that the catalog lacks reports none. |
+| 115, 265, 275, 5145 | A Kafka producer that began after the last loss was ended. | Nodes that a recovery had left out returned with a successor that the catalog never had. It elected a leader, which told the catalog of the recoveries of its own abandoned history. | A successor that the catalog lacks reports none, whether or not it had begun. |
 | 420 | A reader never got its `CURSOR_EXPIRED`. | At a shard's end a flow has no epoch, so the leaders are asked. The flow passed an empty stretch and failed before they answered, and the next flow asked again, for ever. | The late answer serves for the next flow. |
 | 692 | The controller never came to rest. | The evening out of shards and the repair of replicas undid each other. | Mended in the controller. |
 | 725 | A kafka-go member with a session of 2 s was expelled again and again. No answer was wrong. | The check of its eight offsets took longer than its session, on a slow network. Ended shards add round trips to each lookup. | **Open.** |

@@ -60,7 +60,9 @@ final class LostRecoveries {
 
     /** A successor that the catalog lacks may be of a history that was given up, whose recoveries concern nobody. */
     private boolean isStray(Shard shard) {
-        return shard.span().hasBegunInLog() && catalog.holding(shard.id()) == null;
+        int founding = catalog.foundingShards();
+boolean isSuccessor = shard.span().hasBegunInLog() || (founding > 0 && shard.id() >= founding);
+return isSuccessor && catalog.holding(shard.id()) == null;
     }
 
     private CompletableFuture<?> compare(Shard shard) {

@@ -195,7 +195,9 @@ final class CopiedSource {
         if (reader != null) {
             reader.close();
         }
-        Reader last = cluster.world.await(client.openReader(options()));
+        // A reader needs a few round trips for each move that it passes, and so can take longer than a run's shortest retention.
+boolean mayBeOutrun = cluster.plan.hasMoves() && cluster.plan.trims();
+Reader last = cluster.world.await(client.openReader(mayBeOutrun ? options().from(Start.latest()) : options()));
         reader = last;
         last.onReady(() -> readOn(last));
         for (int key = 0; key < KEYS; key++) {

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Table;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -43,7 +44,8 @@ final class ReusedTable {
     private final long oldIdentity;
     private final Cursor oldCursor;
     private final Map<String, CompletableFuture<Saved>> newWrites = new TreeMap<>();
-    private @Nullable BraidClient newClient;
+    private @Nullable Table newTable;
+private @Nullable BraidClient newClient;
     private @Nullable CompletableFuture<?> step;
     private boolean isMadeAnew;
 
@@ -80,7 +82,8 @@ final class ReusedTable {
                     .findAny()
                     .orElse(null);
             isMadeAnew = present != null && present.identity() != oldIdentity;
-            if (isMadeAnew) {
+            if (present != null && isMadeAnew) {
+newTable = present.tables().get(0);
                 newClient = newClient == null ? cluster.client(cluster.newHost("drafter")) : newClient;
                 return CompletableFuture.<Void>completedFuture(null);
             }
@@ -115,12 +118,13 @@ final class ReusedTable {
         }
         writeSome();
         cluster.await("the writes to " + NAME, this::isMadeAnew, this::toString);
-        Map<Integer, Long> lastSequences = new HashMap<>();
+        Table table = requireNonNull(newTable);
+Map<Integer, Change> lastChanges = new HashMap<>();
         Set<String> keys = new HashSet<>();
         for (Change change : readAll()) {
             check(change.keyText().startsWith("new"), "A new table has a change of a dropped one", change);
-            check(
-                    change.sequence() == lastSequences.merge(change.partition(), 1L, Long::sum),
+            Change last = lastChanges.put(change.partition(), change);
+check(cluster.history.followsOn(table.slotOf(change.partition()), last, change),
                     "A new table lacks a change",
                     change);
             keys.add(change.keyText());

@@ -271,11 +271,7 @@ final class ShortLivedTables implements Readers {
         private void take(Change change) {
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
             long before = last == null ? 0 : last.sequence();
-            boolean followsOn = change.sequence() == before + 1
-                    || (last == null && change.table().equals("clicks"))
-                    || (change.sequence() > before
-                            && cluster.history.mayLackNumbers(
-                                    slotOf(change), last == null ? 0 : last.stamp(), change.stamp()));
+            boolean followsOn = (last == null && change.table().equals("clicks")) || cluster.history.followsOn(slotOf(change), last, change);
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(
