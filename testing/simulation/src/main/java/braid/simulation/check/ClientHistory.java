@@ -247,7 +247,7 @@ public final class ClientHistory {
     /** Returns whether a change may be the next of its partition after the last one, or the first if there was none. */
 public boolean followsOn(long slot, @Nullable Change last, Change next) {
 long before = last == null ? 0 : last.sequence();
-return next.sequence() == before + 1 || (next.sequence() > before && mayLackNumbers(slot, last == null ? 0 : last.stamp(), next.stamp()));
+return next.sequence() == before + 1 || (next.sequence() > before && mayLackNumbers(slot, last == null || last.isInSnapshot() ? 0 : last.stamp(), next.stamp()));
 }
 
 /** Returns whether an ended shard may have lost changes of a slot between two stamps, which its successors have counted. */
