@@ -49,7 +49,7 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | `Veterans`: told in vain | The library may be told once in each open shard for each overlapping shard that lost a write of its own, left one in doubt, or is gone. | It keeps one point for a shard, not for a slot, so it cannot tell which successor the lost write belongs to. |
 | `Reading`, a start from the earliest | In an ended shard the start is one point for each partition, not for the shard. | It leaves out a partition whose later changes a successor has trimmed, or the reader would get a gap. No gap may follow a delivery in a partition. |
 | `SimCopier` | A named writer may get `WRITER_FORGOTTEN` without a loss. | A successor has no claim. Every change must still be saved once and in order. |
-| `CopiedSource`, in runs that trim | The last reader starts at the latest, not the earliest. | It must get the last changes within a retention of 1 s. In seed 5070 it took longer to pass the moves before them, and was rightly told that it had expired. Their sequence numbers still vouch for all before. |
+| `CopiedSource` | The last changes are written once the last reader has passed the moves. | Passing them can take longer than a retention of 1 s (seed 5070), and the reader is then rightly told that it has expired. |
 | `DisturbedRecovery` | The operator repeats the recovery while lost successors turn up. No founding shard may be among them. | A recovered catalog learns of them only from the shards. |
 
 ## What the random runs found

@@ -61,8 +61,8 @@ final class LostRecoveries {
     /** A successor that the catalog lacks may be of a history that was given up, whose recoveries concern nobody. */
     private boolean isStray(Shard shard) {
         int founding = catalog.foundingShards();
-boolean isSuccessor = shard.span().hasBegunInLog() || (founding > 0 && shard.id() >= founding);
-return isSuccessor && catalog.holding(shard.id()) == null;
+        boolean isSuccessor = shard.span().hasBegunInLog() || (founding > 0 && shard.id() >= founding);
+        return isSuccessor && catalog.holding(shard.id()) == null;
     }
 
     private CompletableFuture<?> compare(Shard shard) {

@@ -14,6 +14,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -71,6 +72,7 @@ final class CopiedSource {
 
     private @Nullable Reader reader;
     private Table table;
+    private long readThrough;
     private long nextAtMicros;
     private long growsUntilMicros;
     private long highestEpoch;
@@ -195,11 +197,18 @@ final class CopiedSource {
         if (reader != null) {
             reader.close();
         }
-        // A reader needs a few round trips for each move that it passes, and so can take longer than a run's shortest retention.
-boolean mayBeOutrun = cluster.plan.hasMoves() && cluster.plan.trims();
-Reader last = cluster.world.await(client.openReader(mayBeOutrun ? options().from(Start.latest()) : options()));
+        Reader last = cluster.world.await(client.openReader(options()));
         reader = last;
+        readThrough = 0;
         last.onReady(() -> readOn(last));
+        if (cluster.plan.hasMoves()) {
+            // The way through many ended shards can take longer than this run's retention keeps the last changes.
+            long lastMove = cluster.history.shards().ranges().stream()
+                    .mapToLong(ShardRange::since)
+                    .max()
+                    .orElseThrow();
+            cluster.await("the reader to pass the moves", () -> readThrough >= lastMove, state);
+        }
         for (int key = 0; key < KEYS; key++) {
             for (Table each : tables) {
                 add(each, key);
@@ -244,6 +253,7 @@ Reader last = cluster.world.await(client.openReader(mayBeOutrun ? options().from
         try {
             for (Batch batch; reader == own && (batch = own.poll()) != null; ) {
                 batch.forEach(this::take);
+                readThrough = batch.cursor().position().stamp();
             }
         } catch (BraidException refusal) {
             reader = null;
