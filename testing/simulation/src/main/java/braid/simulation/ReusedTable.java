@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.Table;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class ReusedTable {
     private final Cursor oldCursor;
     private final Map<String, CompletableFuture<Saved>> newWrites = new TreeMap<>();
     private @Nullable Table newTable;
-private @Nullable BraidClient newClient;
+    private @Nullable BraidClient newClient;
     private @Nullable CompletableFuture<?> step;
     private boolean isMadeAnew;
 
@@ -85,9 +85,9 @@ private @Nullable BraidClient newClient;
                     .filter(feed -> feed.name().equals(NAME))
                     .findAny()
                     .orElse(null);
-isMadeAnew = present != null && present.identity() != old.identity();
-if (present != null && isMadeAnew) {
-newTable = present.tables().get(0);
+            isMadeAnew = present != null && present.identity() != old.identity();
+            if (present != null && isMadeAnew) {
+                newTable = present.tables().get(0);
                 newClient = newClient == null ? cluster.client(cluster.newHost("drafter")) : newClient;
                 return CompletableFuture.<Void>completedFuture(null);
             }
@@ -123,12 +123,13 @@ newTable = present.tables().get(0);
         writeSome();
         cluster.await("the writes to " + NAME, this::isMadeAnew, this::toString);
         Table table = requireNonNull(newTable);
-Map<Integer, Change> lastChanges = new HashMap<>();
+        Map<Integer, Change> lastChanges = new HashMap<>();
         Set<String> keys = new HashSet<>();
         for (Change change : readAll()) {
             check(change.keyText().startsWith("new"), "A new table has a change of a dropped one", change);
             Change last = lastChanges.put(change.partition(), change);
-check(cluster.history.followsOn(table.slotOf(change.partition()), last, change),
+            check(
+                    cluster.history.followsOn(table.slotOf(change.partition()), last, change),
                     "A new table lacks a change",
                     change);
             keys.add(change.keyText());

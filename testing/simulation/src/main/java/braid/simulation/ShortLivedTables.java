@@ -319,7 +319,8 @@ final class ShortLivedTables implements Readers {
         private void take(Change change) {
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
             long before = last == null ? 0 : last.sequence();
-boolean followsOn = (last == null && change.table().equals("clicks") && !isOfSnapshot) || cluster.history.followsOn(slotOf(change), last, change);
+            boolean followsOn = (last == null && change.table().equals("clicks") && !isOfSnapshot)
+                    || cluster.history.followsOn(slotOf(change), last, change);
             if (!followsOn) {
                 host.loop()
                         .fail(new AssertionError(
