@@ -120,7 +120,13 @@ final class ShortLivedTables implements Readers {
                         refusal));
     }
 
-    void writeSome() {
+    /** Returns whether a change may be the next of its partition after the last one, or the first if there was none. */
+static boolean followsOn(SimCluster cluster, long slot, @Nullable Change last, Change next) {
+long before = last == null ? 0 : last.sequence();
+return next.sequence() == before + 1 || (next.sequence() > before && cluster.history.mayLackNumbers(slot, last == null || last.isInSnapshot() ? 0 : last.stamp(), next.stamp()));
+}
+
+void writeSome() {
         if (!settled) {
             writeBurst();
         }
@@ -319,9 +325,9 @@ final class ShortLivedTables implements Readers {
         private void take(Change change) {
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
             long before = last == null ? 0 : last.sequence();
-            boolean followsOn = (last == null && change.table().equals("clicks") && !isOfSnapshot)
-                    || cluster.history.followsOn(slotOf(change), last, change);
-            if (!followsOn) {
+            boolean isNext = (last == null && change.table().equals("clicks") && !isOfSnapshot)
+                    || followsOn(cluster, slotOf(change), last, change);
+            if (!isNext) {
                 host.loop()
                         .fail(new AssertionError(
                                 "A reader of the mixed feed got " + change + " after sequence number " + before));

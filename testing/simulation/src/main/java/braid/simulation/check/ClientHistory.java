@@ -2,7 +2,7 @@ package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
 
-import braid.client.Change;
+
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Header;
@@ -244,16 +244,10 @@ public final class ClientHistory {
         return !settled || write.id < trimmableAtSettling;
     }
 
-    /** Returns whether a change may be the next of its partition after the last one, or the first if there was none. */
-    public boolean followsOn(long slot, @Nullable Change last, Change next) {
-        long before = last == null ? 0 : last.sequence();
-        return next.sequence() == before + 1
-                || (next.sequence() > before
-                        && mayLackNumbers(slot, last == null || last.isInSnapshot() ? 0 : last.stamp(), next.stamp()));
-    }
+    
 
     /** Returns whether an ended shard may have lost changes of a slot between two stamps, which its successors have counted. */
-    private boolean mayLackNumbers(long slot, long after, long before) {
+    public boolean mayLackNumbers(long slot, long after, long before) {
         Loss known = loss;
         return known != null
                 && shards.ranges().stream()
