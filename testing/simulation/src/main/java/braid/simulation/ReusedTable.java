@@ -129,7 +129,7 @@ final class ReusedTable {
             check(change.keyText().startsWith("new"), "A new table has a change of a dropped one", change);
             Change last = lastChanges.put(change.partition(), change);
             check(
-                    ShortLivedTables.followsOn(cluster,table.slotOf(change.partition()), last, change),
+                    ShortLivedTables.followsOn(cluster, table.slotOf(change.partition()), last, change),
                     "A new table lacks a change",
                     change);
             keys.add(change.keyText());

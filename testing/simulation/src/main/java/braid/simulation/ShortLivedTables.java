@@ -121,12 +121,15 @@ final class ShortLivedTables implements Readers {
     }
 
     /** Returns whether a change may be the next of its partition after the last one, or the first if there was none. */
-static boolean followsOn(SimCluster cluster, long slot, @Nullable Change last, Change next) {
-long before = last == null ? 0 : last.sequence();
-return next.sequence() == before + 1 || (next.sequence() > before && cluster.history.mayLackNumbers(slot, last == null || last.isInSnapshot() ? 0 : last.stamp(), next.stamp()));
-}
+    static boolean followsOn(SimCluster cluster, long slot, @Nullable Change last, Change next) {
+        long before = last == null ? 0 : last.sequence();
+        return next.sequence() == before + 1
+                || (next.sequence() > before
+                        && cluster.history.mayLackNumbers(
+                                slot, last == null || last.isInSnapshot() ? 0 : last.stamp(), next.stamp()));
+    }
 
-void writeSome() {
+    void writeSome() {
         if (!settled) {
             writeBurst();
         }

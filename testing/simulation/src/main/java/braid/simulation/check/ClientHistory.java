@@ -2,7 +2,6 @@ package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
 
-
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Header;
@@ -243,8 +242,6 @@ public final class ClientHistory {
     boolean mayBeUnread(Write write) {
         return !settled || write.id < trimmableAtSettling;
     }
-
-    
 
     /** Returns whether an ended shard may have lost changes of a slot between two stamps, which its successors have counted. */
     public boolean mayLackNumbers(long slot, long after, long before) {
