@@ -86,7 +86,7 @@ public final class Admin {
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean unaligned;
     private final TableRetention retention;
-private final boolean keepsLatest;
+    private final boolean keepsLatest;
 
     Admin(BraidClient client) {
         this(client, () -> CompletableFuture.completedFuture(null), false, TableRetention.DEFAULT, false);
@@ -95,9 +95,11 @@ private final boolean keepsLatest;
     private Admin(
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
-            boolean unaligned, TableRetention retention, boolean keepsLatest) {
+            boolean unaligned,
+            TableRetention retention,
+            boolean keepsLatest) {
         this.retention = retention;
-this.keepsLatest = keepsLatest;
+        this.keepsLatest = keepsLatest;
         this.unaligned = unaligned;
         this.client = client;
         this.stillWanted = stillWanted;
@@ -119,12 +121,12 @@ this.keepsLatest = keepsLatest;
     /** Returns an admin whose new tables have a retention of their own. */
     public Admin keeping(TableRetention own) {
         return new Admin(client, stillWanted, unaligned, own, keepsLatest);
-}
+    }
 
-/** Returns an admin whose new tables {@linkplain #keepLatest keep their latest values} from the start. */
-public Admin keepingLatest() {
-return new Admin(client, stillWanted, unaligned, retention, true);
-}
+    /** Returns an admin whose new tables {@linkplain #keepLatest keep their latest values} from the start. */
+    public Admin keepingLatest() {
+        return new Admin(client, stillWanted, unaligned, retention, true);
+    }
 
     public Sources sources() {
         return new Sources(client, this);
@@ -148,7 +150,16 @@ return new Admin(client, stillWanted, unaligned, retention, true);
     public CompletableFuture<Feed> createTable(
             String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
         return once(ticket -> new CreateTable(
-                        ticket, name, partitions, delimiter, streams, false, partitioner, unaligned, retention, keepsLatest))
+                        ticket,
+                        name,
+                        partitions,
+                        delimiter,
+                        streams,
+                        false,
+                        partitioner,
+                        unaligned,
+                        retention,
+                        keepsLatest))
                 .thenApply(Created::feed);
     }
 

@@ -1,11 +1,11 @@
 package braid.control;
 
-import braid.catalog.Keeping;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.Keeping;
 import braid.catalog.OffsetBases;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
@@ -155,9 +155,9 @@ final class Definitions {
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
         TableEditor.setRetention(draft, table, request.retention());
-if (request.keepsLatest()) {
-draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0));
-}
+        if (request.keepsLatest()) {
+            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0));
+        }
         return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 

@@ -42,9 +42,21 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             boolean pinned,
             Partitioner partitioner,
             boolean unaligned,
-            TableRetention retention, boolean keepsLatest) implements Request<Created> {
+            TableRetention retention,
+            boolean keepsLatest)
+            implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
-            this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false, TableRetention.DEFAULT, false);
+            this(
+                    ticket,
+                    name,
+                    partitions,
+                    delimiter,
+                    streams,
+                    false,
+                    Partitioner.AUTO,
+                    false,
+                    TableRetention.DEFAULT,
+                    false);
         }
     }
 

@@ -1,9 +1,9 @@
 package braid.latest;
 
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResolvedRows {
     /** What was found out about some consecutive rows of a partition. */
-record Part(long[] sequences, long[] until) {
-long bytes() {
-return 2L * Long.BYTES * until.length;
-}
-}
+    record Part(long[] sequences, long[] until) {
+        long bytes() {
+            return 2L * Long.BYTES * until.length;
+        }
+    }
 
-private final List<Rows.Source> sources;
+    private final List<Rows.Source> sources;
     private final KeyTable table;
     private final long endPartition;
     private final MergedRows rows;
@@ -63,27 +63,28 @@ private final List<Rows.Source> sources;
     }
 
     /**
- * Begins with what an earlier pass over the same sources and partition has found, if that has the present row. Call it first.
- *
- * @return what the next pass can begin with, or null if there is nothing to find out
- */
-@Nullable Part beginWith(@Nullable Part known) {
-if (ahead == null) {
-return null;
-}
-int at = known == null ? -1 : Arrays.binarySearch(known.sequences, row().sequence);
-if (known == null || at < 0) {
-LongStream.Builder sequences = LongStream.builder();
-resolveMore(ahead, sequences);
-return new Part(sequences.build().toArray(), Arrays.copyOf(until, resolved));
-}
-until = Arrays.copyOfRange(known.until, at, known.until.length);
-resolved = until.length;
-ahead = new MergedRows(sources, row().partition, known.sequences[known.sequences.length - 1]);
-return known;
-}
+     * Begins with what an earlier pass over the same sources and partition has found, if that has the present row. Call it first.
+     *
+     * @return what the next pass can begin with, or null if there is nothing to find out
+     */
+    @Nullable
+    Part beginWith(@Nullable Part known) {
+        if (ahead == null) {
+            return null;
+        }
+        int at = known == null ? -1 : Arrays.binarySearch(known.sequences, row().sequence);
+        if (known == null || at < 0) {
+            LongStream.Builder sequences = LongStream.builder();
+            resolveMore(ahead, sequences);
+            return new Part(sequences.build().toArray(), Arrays.copyOf(until, resolved));
+        }
+        until = Arrays.copyOfRange(known.until, at, known.until.length);
+        resolved = until.length;
+        ahead = new MergedRows(sources, row().partition, known.sequences[known.sequences.length - 1]);
+        return known;
+    }
 
-void next() {
+    void next() {
         rows.next();
         index++;
     }
@@ -107,7 +108,7 @@ void next() {
             table.add(keys.row());
             lastSource = keys.source();
             lastSequence = keys.row().sequence;
-onSequence.accept(lastSequence);
+            onSequence.accept(lastSequence);
         }
         boolean resolvedWithin =
                 firstSource == lastSource && sources.get(firstSource).isResolved();

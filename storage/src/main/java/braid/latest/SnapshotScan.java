@@ -45,13 +45,13 @@ public final class SnapshotScan {
 
     private record Partition(List<ValueFile> files, long id) {}
 
-private final Disk disk;
+    private final Disk disk;
     private final KeyTable table;
     private final LongSupplier mostHeldBytes;
     private final Map<Query, Paused> paused = new LinkedHashMap<>();
 
-/** A reader that asks for one page at a time comes back before the place to which its last read had gone ahead. */
-private final Map<Partition, ResolvedRows.Part> parts = new LinkedHashMap<>();
+    /** A reader that asks for one page at a time comes back before the place to which its last read had gone ahead. */
+    private final Map<Partition, ResolvedRows.Part> parts = new LinkedHashMap<>();
 
     private final ByteWriter body = new ByteWriter();
     private long heldBytes;
@@ -115,30 +115,37 @@ private final Map<Partition, ResolvedRows.Part> parts = new LinkedHashMap<>();
         reads++;
         Paused earlier = paused.remove(query);
         if (earlier == null) {
-return seek(query);
-}
-heldBytes -= earlier.rows.heldBytes();
+            return seek(query);
+        }
+        heldBytes -= earlier.rows.heldBytes();
         return earlier.rows;
     }
 
     private ResolvedRows seek(Query query) {
-Position after = query.after;
-ResolvedRows rows = new ResolvedRows(FileRows.of(disk, query.files), table, after.partition(), after.sequence(), query.endPartition);
-if (after.sequence() > 0 && rows.hasRow() && rows.row().partition == after.partition()) {
-Partition partition = new Partition(query.files, after.partition());
-ResolvedRows.Part part = rows.beginWith(parts.remove(partition));
-if (part != null) {
-long excess = part.bytes() + parts.values().stream().mapToLong(ResolvedRows.Part::bytes).sum() - mostHeldBytes.getAsLong();
-for (var oldest = parts.values().iterator(); oldest.hasNext() && (excess > 0 || parts.size() >= PATIENCE_READS); oldest.remove()) {
-excess -= oldest.next().bytes();
-}
-parts.put(partition, part);
-}
-}
-return rows;
-}
+        Position after = query.after;
+        ResolvedRows rows = new ResolvedRows(
+                FileRows.of(disk, query.files), table, after.partition(), after.sequence(), query.endPartition);
+        if (after.sequence() > 0 && rows.hasRow() && rows.row().partition == after.partition()) {
+            Partition partition = new Partition(query.files, after.partition());
+            ResolvedRows.Part part = rows.beginWith(parts.remove(partition));
+            if (part != null) {
+                long excess = part.bytes()
+                        + parts.values().stream()
+                                .mapToLong(ResolvedRows.Part::bytes)
+                                .sum()
+                        - mostHeldBytes.getAsLong();
+                for (var oldest = parts.values().iterator();
+                        oldest.hasNext() && (excess > 0 || parts.size() >= PATIENCE_READS);
+                        oldest.remove()) {
+                    excess -= oldest.next().bytes();
+                }
+                parts.put(partition, part);
+            }
+        }
+        return rows;
+    }
 
-/** Readers take turns. If each put out the one that has waited longest, none would ever find its place again. */
+    /** Readers take turns. If each put out the one that has waited longest, none would ever find its place again. */
     private void pause(Query next, ResolvedRows rows) {
         long bytes = rows.heldBytes();
         for (Iterator<Paused> oldest = paused.values().iterator();

@@ -1,6 +1,5 @@
 package braid.latest;
 
-import java.math.BigInteger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import braid.testing.World;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -93,11 +93,12 @@ final class SnapshotScanTest {
             assertThat(read(new Position(point, 0, 0), 1 << random.nextInt(18))).isEqualTo(expected);
             assertThat(read(new Position(point, last.partition, last.sequence), 1 << 16))
                     .isEqualTo(expected.subList(skipped, expected.size()));
-SnapshotScan paging = new SnapshotScan(disk, keys, () -> 1 << 20);
-for (int had = 1; had <= expected.size(); had += 1 + random.nextInt(expected.size() / 3 + 1)) {
-Put row = expected.get(had - 1);
-assertThat(read(paging, new Position(point, row.partition, row.sequence), 1 << 16)).isEqualTo(expected.subList(had, expected.size()));
-}
+            SnapshotScan paging = new SnapshotScan(disk, keys, () -> 1 << 20);
+            for (int had = 1; had <= expected.size(); had += 1 + random.nextInt(expected.size() / 3 + 1)) {
+                Put row = expected.get(had - 1);
+                assertThat(read(paging, new Position(point, row.partition, row.sequence), 1 << 16))
+                        .isEqualTo(expected.subList(had, expected.size()));
+            }
         }
     }
 
@@ -140,25 +141,25 @@ assertThat(read(paging, new Position(point, row.partition, row.sequence), 1 << 1
     }
 
     @Test
-void aPageOfALargePartitionCostsFarLessThanThePartition() throws IOException {
-Random random = new Random(1);
-keys = new KeyTable(1 << 12, 7);
-for (stamp = 1; stamp <= 2; stamp++) {
-for (int key = 0; key < 20_000; key++) {
-write(0, "key-" + (stamp * 10_000 + key), new BigInteger(2_000, random).toString(36));
-}
-flush();
-}
-SnapshotScan scan = new SnapshotScan(disk, keys, () -> 1 << 20);
-scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1), 1, List.of()), 1);
-long before = disk.bytesRead();
+    void aPageOfALargePartitionCostsFarLessThanThePartition() throws IOException {
+        Random random = new Random(1);
+        keys = new KeyTable(1 << 12, 7);
+        for (stamp = 1; stamp <= 2; stamp++) {
+            for (int key = 0; key < 20_000; key++) {
+                write(0, "key-" + (stamp * 10_000 + key), new BigInteger(2_000, random).toString(36));
+            }
+            flush();
+        }
+        SnapshotScan scan = new SnapshotScan(disk, keys, () -> 1 << 20);
+        scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1), 1, List.of()), 1);
+        long before = disk.bytesRead();
 
-scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1_000), 1, List.of()), 1);
+        scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1_000), 1, List.of()), 1);
 
-assertThat(disk.bytesRead() - before).isLessThan(files.get(1).bytes() / 4);
-}
+        assertThat(disk.bytesRead() - before).isLessThan(files.get(1).bytes() / 4);
+    }
 
-@Test
+    @Test
     void aFlippedBitIsNeverServed() throws IOException {
         stamp = 1;
         write(0, "ada", "1");
@@ -217,10 +218,10 @@ assertThat(disk.bytesRead() - before).isLessThan(files.get(1).bytes() / 4);
     }
 
     private List<Put> read(Position after, int bytesARead) {
-return read(new SnapshotScan(disk, keys, () -> 1 << 20), after, bytesARead);
-}
+        return read(new SnapshotScan(disk, keys, () -> 1 << 20), after, bytesARead);
+    }
 
-private List<Put> read(SnapshotScan scan, Position after, int bytesARead) {
+    private List<Put> read(SnapshotScan scan, Position after, int bytesARead) {
         List<Put> rows = new ArrayList<>();
         ChangeFormat change = new ChangeFormat();
         for (Position at = after; at != null; ) {

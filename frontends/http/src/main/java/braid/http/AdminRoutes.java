@@ -94,9 +94,7 @@ final class AdminRoutes {
                 partitionBy,
                 streams(body),
                 partitioner);
-        exchange.reply(
-                CREATED,
-                table.thenApply(own -> TableView.of(own, retention, keep)));
+        exchange.reply(CREATED, table.thenApply(own -> TableView.of(own, retention, keep)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {

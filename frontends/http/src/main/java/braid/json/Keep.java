@@ -25,10 +25,10 @@ public enum Keep {
         return name().toLowerCase(Locale.ROOT);
     }
 
-/** Returns an admin whose new tables keep this. */
-public Admin forNewTables(Admin admin) {
-return this == LATEST ? admin.keepingLatest() : admin;
-}
+    /** Returns an admin whose new tables keep this. */
+    public Admin forNewTables(Admin admin) {
+        return this == LATEST ? admin.keepingLatest() : admin;
+    }
 
     CompletableFuture<Void> applyTo(Admin admin, String table, boolean complete) {
         if (this == CHANGES) {

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.ShardRange;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -22,6 +21,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.model.TableRetention;
 import braid.model.View;
@@ -355,7 +355,7 @@ final class LatestValuesTest extends Story {
         network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
         await(() -> RangeMoves.areDone(cluster));
         Cursor start;
-int endedFirst = orders.partitionOf(Bytes.utf8(keyIn(0)));
+        int endedFirst = orders.partitionOf(Bytes.utf8(keyIn(0)));
         try (Reader reader = world.await(cluster.operator.openReader(
                 ReadOptions.feed("orders").partition(endedFirst).from(Start.snapshot())))) {
             start = reader.start().get(0);
@@ -363,8 +363,9 @@ int endedFirst = orders.partitionOf(Bytes.utf8(keyIn(0)));
 
         restore(copies, Duration.ZERO);
         await(() -> RangeMoves.areDone(cluster));
-List<ShardRange> ended = SimCluster.shardOn(leaderOf(2), 2).span().predecessors();
-assertThat(start.position().stamp()).isBetween(ended.get(0).until(), ended.get(1).until());
+        List<ShardRange> ended = SimCluster.shardOn(leaderOf(2), 2).span().predecessors();
+        assertThat(start.position().stamp())
+                .isBetween(ended.get(0).until(), ended.get(1).until());
 
         assertRefused(
                 ErrorCode.CURSOR_UNSAFE,
