@@ -29,7 +29,20 @@ With 60 teams, every worker at every leader is 1,920 socket writes a round on 48
 | A merger takes readers while it feeds no relay | After one failover, everyone would stay at relays for good. |
 | **Relays report their readers to the merger, which invites them** | Chosen. Each node decides by what it would really have to send. |
 
-Reports and invitations go only along with changes, so idle streams cost nothing and open no connections. The client only changes its order of preference. Its usual review, every 3 s,
+Invitations go only along with changes, so idle streams open no connections. At first the reports did too. **That was wrong:** a quiet stream's first change then invited its whole crowd,
+before any relay had reported, and only the next change took that back. Relays now report with any page, if their number has changed. The client only changes its order of preference. Its usual review, every 3 s,
 moves it once the other node answers, so a merger that it cannot reach costs nothing. It forgets an invitation that its present node has not repeated before a page with changes.
 
 The count is of subscriptions and not of connections, which no node knows. That is too careful on three nodes, where a worker has several streams at each: three teams of 32 streams are invited, and six are not.
+
+## On separate servers
+
+Forty-eight servers of two cores, Tidewell's writes, and a tick of 16 to 20 ms. The hosts withheld CPU unevenly, so only the stages are clear.
+
+| Six teams | Wait p50 / p99 of two runs, ms | From merger to relay, ms |
+| --- | --- | --- |
+| Through relays | 23.8 / 42; 24.6 / 51 | 1.3 |
+| At the mergers | 25.0 / 56; 22.8 / 40 | 0.03, and the last stage took as long as before |
+
+With 60 teams, 15 relays sent 57 to 150 MB a second each while other followers were idle, and pages queued behind those writes. With 4 readers a core in place of 8, the wait went from 29.8 / 70 to 27.1 / 49 ms,
+and the last stage's p99 from 26 to 11. That is one pair, and the second run had half as much CPU withheld. It was adopted, since the cause is plain. On one machine more relays cost about a core ([one frame](one-frame.md)).

@@ -128,6 +128,16 @@ public record NodeConfig(
                     moves);
         }
 
+        /** One more relay in a zone is one more copy of its streams that crosses into it. */
+        public int readersTogetherInAZone() {
+            return Math.min(4 * readersTogether, 2 * DEFAULT.readersTogether);
+        }
+
+        /** Returns how many subscriptions a node serves itself rather than through relays. Each has only one stream's bytes. */
+        public int readersAtAMerger() {
+            return Math.min(2 * readersTogether, DEFAULT.readersTogether);
+        }
+
         public Tuning withFanOut(int most) {
             return new Tuning(
                     tickMicros,

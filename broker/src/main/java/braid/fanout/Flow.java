@@ -254,7 +254,7 @@ final class Flow implements PageSource.Sink {
             ring.confirm(page);
             source.release(page.weight());
         }
-        if (page.changes() > 0 && source instanceof Upstream upstream) {
+        if (source instanceof Upstream upstream) {
             upstream.report(subscribers.size());
         }
         flows.onPage(this, page);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * costs this node a socket write for each reader and round. So all are invited while they are few, and none otherwise: the slowest
  * deliveries would be those of the readers who stayed. See journal/shortcuts.md.
  *
- * <p>Relays report their readers, and pass invitations on, only along with changes. So an idle stream costs nothing.
+ * <p>Relays report their readers when the number has changed, and invitations go only along with changes. So an idle stream costs nothing.
  */
 final class Shortcuts {
     private final NodeContext context;
@@ -27,7 +27,7 @@ final class Shortcuts {
     /** Counts readers who have come or gone, at any relay or here. One that moves counts twice for a moment, hence the slack. */
     void add(int more) {
         readers += more;
-        int most = context.config().tuning().readersTogether();
+        int most = context.config().tuning().readersAtAMerger();
         open = readers <= (open ? most + most / 4 : most);
     }
 

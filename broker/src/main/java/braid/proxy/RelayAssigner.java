@@ -1,6 +1,7 @@
 package braid.proxy;
 
 import braid.catalog.Catalog;
+import braid.config.NodeConfig.Tuning;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -92,8 +93,8 @@ public final class RelayAssigner {
                 .filter(nodes -> !nodes.isEmpty())
                 .findFirst()
                 .orElseThrow();
-        // One more relay in a zone is one more copy of its streams that crosses into it.
-        int table = context.config().tuning().readersTogether() * (zone.isEmpty() ? 1 : 2);
+        Tuning tuning = context.config().tuning();
+        int table = zone.isEmpty() ? tuning.readersTogether() : tuning.readersTogetherInAZone();
         int chosen = seating.seat(
                 table,
                 ((long) feed.id() << 32) + streams.stream().sorted().toList().hashCode(),

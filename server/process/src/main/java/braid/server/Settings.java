@@ -60,7 +60,7 @@ public final class Settings {
     private static final long HISTORY_BYTES_A_CORE = 20 << 20;
 
     /** A relay sends to its readers one after another, and a machine's network tends to grow with its cores. */
-    private static final int READERS_A_CORE = 8;
+    private static final int READERS_A_CORE = 4;
 
     private Settings() {}
 

@@ -78,14 +78,19 @@ class ShortcutsTest extends Story {
     }
 
     @Test
+    void aCrowdIsNotInvitedByTheFirstChangeOfAQuietStream() {
+        Set<String> told = watchShortcuts();
+        SimReader[] crowd = Stream.generate(() -> team().open()).limit(45).toArray(SimReader[]::new);
+        pass(3);
+        save(keys.get(0));
+        awaitCaughtUp(crowd);
+
+        assertThat(told).isEmpty();
+    }
+
+    @Test
     void anIdleStreamIsOfferedNoShortcut() {
-        Set<String> told = new TreeSet<>();
-        network.intercept((from, to, envelope, forward) -> {
-            if (envelope.message() instanceof Shortcut) {
-                told.add(to);
-            }
-            forward.accept(envelope, 0);
-        });
+        Set<String> told = watchShortcuts();
         SimReader team = team().open();
         pass(12);
         assertThat(told).isEmpty();
@@ -116,6 +121,17 @@ class ShortcutsTest extends Story {
                 forward.accept(envelope, 0);
             }
         });
+    }
+
+    private Set<String> watchShortcuts() {
+        Set<String> told = new TreeSet<>();
+        network.intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof Shortcut) {
+                told.add(to);
+            }
+            forward.accept(envelope, 0);
+        });
+        return told;
     }
 
     private Set<String> leaders() {
