@@ -120,6 +120,15 @@ final class ShortLivedTables implements Readers {
                         refusal));
     }
 
+    /** Returns whether a change may be the next of its partition after the last one, or the first if there was none. */
+    static boolean followsOn(SimCluster cluster, long slot, @Nullable Change last, Change next) {
+        long before = last == null ? 0 : last.sequence();
+        return next.sequence() == before + 1
+                || (next.sequence() > before
+                        && cluster.history.mayLackNumbers(
+                                slot, last == null || last.isInSnapshot() ? 0 : last.stamp(), next.stamp()));
+    }
+
     void writeSome() {
         if (!settled) {
             writeBurst();
@@ -319,14 +328,9 @@ final class ShortLivedTables implements Readers {
         private void take(Change change) {
             Change last = lastChanges.put(change.table() + "/" + change.partition(), change);
             long before = last == null ? 0 : last.sequence();
-            boolean followsOn = change.sequence() == before + 1
-                    || (last == null && change.table().equals("clicks") && !isOfSnapshot)
-                    || (change.sequence() > before
-                            && cluster.history.mayLackNumbers(
-                                    slotOf(change),
-                                    last == null || last.isInSnapshot() ? 0 : last.stamp(),
-                                    change.stamp()));
-            if (!followsOn) {
+            boolean isNext = (last == null && change.table().equals("clicks") && !isOfSnapshot)
+                    || followsOn(cluster, slotOf(change), last, change);
+            if (!isNext) {
                 host.loop()
                         .fail(new AssertionError(
                                 "A reader of the mixed feed got " + change + " after sequence number " + before));
