@@ -423,9 +423,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
                 out.writeSigned(ack.offsetBase);
-                if (ack.offsetBases.length > 0) {
-                    out.writeLongs(ack.offsetBases);
-                }
+                out.writeLongs(ack.offsetBases);
             }
 
             @Override
