@@ -24,6 +24,15 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 
 | Entry | Subject |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its stages, its limit, and what gives way first |
+| [stage-trace](stage-trace.md) | A trace of stages that no message carries |
+| [measured-tick](measured-tick.md) | A tick that follows each node |
+| [cheap-rounds](cheap-rounds.md) | What a round costs |
+| [one-frame](one-frame.md) | One message for a worker's streams |
+| [shortcuts](shortcuts.md) | Readers at the merger, or a second way round a relay |
+| [slow-hosts](slow-hosts.md) | Servers whose hosts are slow now and then |
+| [moving-partitions](moving-partitions.md) | Moving partitions between logs |
+| [clients-across-moves](clients-across-moves.md) | Writers and Kafka clients across moves |
 | [tick](tick.md) | How long senders batch: wait against cores, and the floor of both |
 | [blocks](blocks.md) | Sorting and compressing once on the leader, and LZ4 against zstd |
 | [spare-follower](spare-follower.md) | Feeding the third copy in bulk |
@@ -58,6 +67,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
 | [torn-or-damaged](torn-or-damaged.md) | A commit ends with a tail, so that damage never passes for a clean end |
 | [retention](retention.md) | Whose retention it is, and how an older cluster adopts one |
+| [lifetimes](lifetimes.md) | A lifetime for each table |
+| [latest-values](latest-values.md) | Latest values and snapshots |
 | [closed-ends](closed-ends.md) | When one shard's age holds for another's changes |
 | [erasure](erasure.md) | How expired values leave the journal, and how old a copied file is |
 | [full-disks](full-disks.md) | Noticing a full disk, trimming when the journal is stuck, and failed syncs |
@@ -161,6 +172,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [debezium-loses-no-deletes](debezium-loses-no-deletes.md) | A Debezium recipe that loses no deletes |
 | [debezium-snapshots](debezium-snapshots.md) | Telling Debezium's snapshots apart |
 | [postgres-capture](postgres-capture.md) | Capturing PostgreSQL |
+| [postgres-source](postgres-source.md) | Running a source in the nodes |
+| [named-writers](named-writers.md) | Copying an ordered source exactly once |
 
 ## Security
 

@@ -16,7 +16,7 @@ Do 10,000 fresh seeds show a loss or a wrong answer with all of them together?
 | 71004000 | 774de1ee | 1,000 | 0 | |
 | 71600000, only 100 | 0eeb6145 | 100 | 0 | |
 
-That is 5,100 seeds, short of the 10,000, for want of CPU time. None showed a loss or a wrong answer. The first 2,000 ran before the fix of the dates below.
+Another 1,900, from 71005000, passed on 804aeeed. That is 7,000 seeds, short of the 10,000, for want of CPU time. None showed a loss or a wrong answer. The first 2,000 ran before the fix of the dates below.
 
 A seed took 2.9 s of CPU time on the saturated machine, by the first 510. The profile was flat: the largest single part, the placement planner, had 8%.
 

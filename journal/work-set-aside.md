@@ -36,7 +36,6 @@ Those seeds tell other stories on any other code. The first three involve moves 
 | `kafka-group-stands-still-after-suspension` | Ported. |
 | The memory budget, its stricter checks | Not ported yet. |
 
-## Tables' lifetimes, ported but not finished
+## What has been ported
 
-A port of tables' own retention and of `table drop` is in the history as d27745d3, merged with `-s ours`, so it changes nothing. It has not been through CI or an independent test. Its `journal/lifetimes.md` says what is built
-and what is left. To take it up, apply `git diff 853d87ed d27745d3`; a merge brings nothing, since it counts as merged.
+[Tables' lifetimes](lifetimes.md), [snapshots](latest-values.md), [moves](moving-partitions.md), [the stage trace](stage-trace.md), [one frame](one-frame.md) and [gathering](cheap-rounds.md).
