@@ -1,5 +1,9 @@
 package braid.simulation;
 
+import braid.testing.SimHost;
+import braid.client.Writer;
+import static java.util.Objects.requireNonNull;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -152,8 +156,34 @@ class WritersAcrossMovesTest extends Story {
         assertThat(SimHttp.errorIn(call(http, path.formatted(id, 2), body))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
+    @Test
+    void aWriterIsToldOfARollbackThatComesBetweenAShardsEndAndItsNewRoutes() {
+        start(3, 2, 60, 1);
+        SimHost host = cluster.newHost("loser");
+        Writer loser = cluster.client(host).writer();
+        List<SimDisk.Image> earlier = backUp();
+        moveWhole(0);
+        world.await(loser.put("orders", keyIn(0), "lost"));
+        moveWhole(2);
+        boolean[] hasAsked = {false};
+        network.intercept((from, to, envelope, wire) -> {
+            if (from.equals(host.name()) && envelope.message() instanceof WriteProtocol.GetRoutes) {
+                hasAsked[0] = true;
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        var next = loser.put("orders", keyIn(0), "refused");
+        world.runUntil(() -> hasAsked[0]);
+        network.intercept(null);
+
+        rollBackTo(earlier);
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(next));
+    }
+
     private void moveWhole(int shard) {
-        ShardRange slots = ShardRange.founding(shard);
+        ShardRange slots = requireNonNull(cluster.history.shards().range(shard));
         RangeMoves.start(
                 cluster, List.of(shard), List.of(new RangeMove.Successor(slots.from(), slots.to(), List.of(0, 1, 2))));
         await(() -> RangeMoves.areDone(cluster));
