@@ -93,3 +93,5 @@ Seeds 1164 and 1438 were the check's. With a retention of 1 s, a new reader need
 - Groups and Kafka's intakes spread over no more leaders than there are founding shards.
 - If the catalog and one giver of a merge are recovered singly, and that giver takes writes before another returns, the move waits for an operator.
 - A recovery of the catalog can turn up successors that are stuck too, and must then be run again.
+- Once its predecessors are retired, a successor cannot tell which streams had the changes that it inherited. If old layouts are then dropped, an idle stream's reader
+  can be told of removed changes in vain. Nothing is skipped. Seed 1510028 of 2f8519b1, with `-Dbraid.moves=true`, fails on this, and the check was left as it is.
