@@ -84,7 +84,7 @@ The first five were in 27879dc0 too, and were found by reading.
 The HTTP fault was a wrong guess at seed 1054, whose writer was the library's. It turned out to be real as well.
 
 Seeds 1164 and 1438 were the check's. With a retention of 1 s, a new reader needed longer than that for many generations of shards, and was rightly told `CURSOR_EXPIRED`.
-`CopiedSource` now lets it pass the moves before the last changes are written. It must still read them all.
+In runs with moves and trims, `CopiedSource`'s last reader now starts at the latest. It must still read all the last changes, whose sequence numbers vouch for the rest.
 
 ## What remains
 

@@ -14,7 +14,6 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Header;
-import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -72,7 +71,6 @@ final class CopiedSource {
 
     private @Nullable Reader reader;
     private Table table;
-    private long readThrough;
     private long nextAtMicros;
     private long growsUntilMicros;
     private long highestEpoch;
@@ -197,18 +195,11 @@ final class CopiedSource {
         if (reader != null) {
             reader.close();
         }
-        Reader last = cluster.world.await(client.openReader(options()));
+        // The way through many ended shards can take longer than a short retention keeps the last changes.
+        boolean isLongWay = cluster.plan.hasMoves() && cluster.plan.trims();
+        Reader last = cluster.world.await(client.openReader(isLongWay ? options().from(Start.latest()) : options()));
         reader = last;
-        readThrough = 0;
         last.onReady(() -> readOn(last));
-        if (cluster.plan.hasMoves()) {
-            // The way through many ended shards can take longer than this run's retention keeps the last changes.
-            long lastMove = cluster.history.shards().ranges().stream()
-                    .mapToLong(ShardRange::since)
-                    .max()
-                    .orElseThrow();
-            cluster.await("the reader to pass the moves", () -> readThrough >= lastMove, state);
-        }
         for (int key = 0; key < KEYS; key++) {
             for (Table each : tables) {
                 add(each, key);
@@ -219,6 +210,7 @@ final class CopiedSource {
                 "the last changes to be read",
                 () -> read.stream().filter(index -> index >= first).count() == rows.size() - first,
                 state);
+        cluster.await("the catalog to have a leader", () -> cluster.leaderOf(Catalog.SHARD).isPresent(), state);
         Catalog catalog =
                 cluster.leaderOf(Catalog.SHARD).orElseThrow().node().context().catalog();
         boolean wasRolledBackUnnoticed =
@@ -253,7 +245,6 @@ final class CopiedSource {
         try {
             for (Batch batch; reader == own && (batch = own.poll()) != null; ) {
                 batch.forEach(this::take);
-                readThrough = batch.cursor().position().stamp();
             }
         } catch (BraidException refusal) {
             reader = null;
