@@ -88,16 +88,13 @@ final class AdminRoutes {
         Partitioner partitioner =
                 body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
         CompletableFuture<Feed> table = TableView.create(
-                creator(exchange, body).keeping(retention),
+                keep.forNewTables(creator(exchange, body).keeping(retention)),
                 body.text("name"),
                 body.number("partitions"),
                 partitionBy,
                 streams(body),
                 partitioner);
-        exchange.reply(
-                CREATED,
-                table.thenCompose(own -> keep.applyToNew(admin(exchange), own))
-                        .thenApply(own -> TableView.of(own, retention, keep)));
+        exchange.reply(CREATED, table.thenApply(own -> TableView.of(own, retention, keep)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {
