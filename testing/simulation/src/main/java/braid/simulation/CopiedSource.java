@@ -197,7 +197,8 @@ final class CopiedSource {
         }
         // The way through many ended shards can take longer than a short retention keeps the last changes.
         boolean isLongWay = cluster.plan.hasMoves() && cluster.plan.trims();
-        Reader last = cluster.world.await(client.openReader(isLongWay ? options().from(Start.latest()) : options()));
+        Reader last =
+                cluster.world.await(client.openReader(isLongWay ? options().from(Start.latest()) : options()));
         reader = last;
         last.onReady(() -> readOn(last));
         for (int key = 0; key < KEYS; key++) {
@@ -210,7 +211,10 @@ final class CopiedSource {
                 "the last changes to be read",
                 () -> read.stream().filter(index -> index >= first).count() == rows.size() - first,
                 state);
-        cluster.await("the catalog to have a leader", () -> cluster.leaderOf(Catalog.SHARD).isPresent(), state);
+        cluster.await(
+                "the catalog to have a leader",
+                () -> cluster.leaderOf(Catalog.SHARD).isPresent(),
+                state);
         Catalog catalog =
                 cluster.leaderOf(Catalog.SHARD).orElseThrow().node().context().catalog();
         boolean wasRolledBackUnnoticed =

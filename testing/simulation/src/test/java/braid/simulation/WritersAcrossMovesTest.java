@@ -1,14 +1,12 @@
 package braid.simulation;
 
-import braid.testing.SimHost;
-import braid.client.Writer;
 import static java.util.Objects.requireNonNull;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove;
 import braid.client.ReadOptions;
+import braid.client.Writer;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.model.ErrorCode;
@@ -19,6 +17,7 @@ import braid.protocol.WriteProtocol;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.testing.SimDisk;
+import braid.testing.SimHost;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
