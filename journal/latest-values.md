@@ -65,9 +65,46 @@ The snapshot's stamp lay between those ends. Now a snapshot has expired only if 
 | --- | --- | --- |
 | Ordinary seeds, half with snapshot readers | 1,139 | 1481458: a scenario of named writers with an empty source |
 | Kept tables that are trimmed and dropped; 153 had a restore or a recovery | 461 | 1490337: the checker blames an HTTP team whose only witness of an unnamed rollback was stalled |
-| With moves; 81 had a loss | 317 | 1510028: a reader from `earliest` was told of removed changes and lacked none, after shards were retired. Not traced. |
+| With moves; 81 had a loss | 317 | 1510028: a reader from `earliest` was told of removed changes and lacked none, after shards were retired. That is [open in moves](moving-partitions.md). |
 
 No snapshot had a wrong row, and none was refused as incomplete.
+
+## Figures of the port
+
+All are from an otherwise idle machine of 32 cores, with three nodes and 12 shards. The sandbox's CPUs waited for the host's for at most 1.1 s in a run, but for those at ac322133 (1.9 s for the snapshots, 32 and 7 s for Tidewell).
+
+`experiments/snapshots/run` with 10 million keys, of which 9 million are left, on twelve streams. The first snapshot begins 6 s after a load of 4 to 5 s (8 s at ac322133), and waits for its compaction.
+
+| Build, heap | First snapshot, million rows a second | Later ones | Their nodes' CPU, s | Their live p99 (before), ms | Rewritten | Peak resident |
+| --- | --- | --- | --- | --- | --- | --- |
+| ac322133, 512 MB | 2.5 | 3.8, 4.2 | 12.3, 12.2 | 18 (10), 16 (11) | 0.97 GB | 765 MB |
+| 49b8406e, 512 MB | 1.8 | 4.8, 4.0, 4.1 | 11.7, 11.3, 11.6 | 20 (13), 16 (9), 15 (11) | 0.97 GB | 762 MB |
+| 49b8406e, 512 MB | 1.6 | 4.3, 5.0, 4.9 | 12.3, 11.0, 11.6 | 19 (15), **56** (8), 19 (10) | 0.93 GB | 766 MB |
+| 49b8406e, 4 GB | 2.0 | 4.7, 6.0, 4.2 | 12.1, 9.6, 10.9 | 16 (10), 16 (8), 15 (10) | 0.69 GB | 4.6 GB |
+
+**The goal of 8 million is missed by about half.** A profile of the readers on a busy machine gave 0.6 µs a row: 27% expanding, 26% compressing for the link, 26% reading keys ahead and 11% reading pages.
+At that cost the twelve workers could give 20 million rows a second, so they mostly wait.
+
+My guess was the collector. The pace of history falls by 30% for each tenth of a second in which a live commit takes 2 ms longer, and by my count a page left about 1 MB of garbage.
+So between those builds, pages are read into one buffer, and pieces are small enough for the compressor's own. **The guess was wrong, or a small part:** the rate rose by about a tenth, which is within the runs' spread, and a heap of 4 GB adds little more.
+The two suspects left are that pace itself, and the one open request of each stream. Neither was measured. The next step is to count the time that reads spend in `HistoryPace`.
+
+Tidewell on three nodes at its full rate (`experiments/snapshots/tidewell`), with 27 s measured. By the sizes, each shard flushes about once in that time. Nothing is erased, and the tables are still small, so this leaves out the large merges.
+
+| Build | Both tables keep | Server cores | Live p50, ms | Live p99, ms | Live p99.9, ms |
+| --- | --- | --- | --- | --- | --- |
+| ac322133 | changes | 3.40 | 18.0 | 29.1 | 35.3 |
+| | latest | 3.68 | 18.0 | 30.7 | 38.9 |
+| 49b8406e | changes | 4.23, 4.47 | 11.3, 11.8 | 19.8, 20.7 | 25.1, 26.5 |
+| | latest | 5.06, 5.21 | 11.0, 11.3 | 21.0, 22.5 | 30.1, 32.3 |
+
+That is 8, 20 and 17% more cores, within the goal of 25%. **The goal of no more wait is missed** by 1.2 to 1.8 ms at p99, and 4 to 6 ms at p99.9. In the slowest 1% of the later build, the commit takes about 6 ms instead of 4.
+In a profile, reading the log back was 39% of the work, a flush 51%, and merges and copies 10%.
+
+### Pages of a large partition
+
+An independent test found that 20 HTTP pages of a partition with a million keys took 10.3 s, against 1.0 s from `earliest`. Each page resumes before the place to which the last read had gone ahead, and so compared all keys anew.
+A worker now remembers what it found out about the rows around such a place. The same script then took 2.1 s, against 1.2 s. Each is one run on a busy machine.
 
 ## Figures of the first build, 27879dc0
 

@@ -21,7 +21,7 @@ public final class SnapshotScan {
     /** Bounds the time of a read that wants few of the rows. */
     private static final int MOST_ROWS_A_READ = 1 << 16;
 
-    /** Up to about this size, a piece is compressed without a buffer of its own. Garbage slows a snapshot, since its pace falls with each pause. */
+    /** Up to about this size, a piece is compressed without a buffer of its own.  */
     private static final int PIECE_BYTES = 112 << 10;
 
     /** A read that is not resumed within so many others is taken for abandoned. */
