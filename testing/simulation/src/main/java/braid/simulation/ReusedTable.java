@@ -15,6 +15,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class ReusedTable {
     private final Feed old;
     private final Cursor oldCursor;
     private final Map<String, CompletableFuture<Saved>> newWrites = new TreeMap<>();
+    private @Nullable Table newTable;
     private @Nullable BraidClient newClient;
     private @Nullable CompletableFuture<?> step;
     private boolean isMadeAnew;
@@ -84,7 +86,8 @@ final class ReusedTable {
                     .findAny()
                     .orElse(null);
             isMadeAnew = present != null && present.identity() != old.identity();
-            if (isMadeAnew) {
+            if (present != null && isMadeAnew) {
+                newTable = present.tables().get(0);
                 newClient = newClient == null ? cluster.client(cluster.newHost("drafter")) : newClient;
                 return CompletableFuture.<Void>completedFuture(null);
             }
@@ -119,12 +122,14 @@ final class ReusedTable {
         }
         writeSome();
         cluster.await("the writes to " + NAME, this::isMadeAnew, this::toString);
-        Map<Integer, Long> lastSequences = new HashMap<>();
+        Table table = requireNonNull(newTable);
+        Map<Integer, Change> lastChanges = new HashMap<>();
         Set<String> keys = new HashSet<>();
         for (Change change : readAll()) {
             check(change.keyText().startsWith("new"), "A new table has a change of a dropped one", change);
+            Change last = lastChanges.put(change.partition(), change);
             check(
-                    change.sequence() == lastSequences.merge(change.partition(), 1L, Long::sum),
+                    ShortLivedTables.followsOn(cluster, table.slotOf(change.partition()), last, change),
                     "A new table lacks a change",
                     change);
             keys.add(change.keyText());

@@ -21,6 +21,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.model.TableRetention;
 import braid.model.View;
@@ -354,18 +355,22 @@ final class LatestValuesTest extends Story {
         network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
         await(() -> RangeMoves.areDone(cluster));
         Cursor start;
+        int endedFirst = orders.partitionOf(Bytes.utf8(keyIn(0)));
         try (Reader reader = world.await(cluster.operator.openReader(
-                ReadOptions.feed("orders").partition(0).from(Start.snapshot())))) {
+                ReadOptions.feed("orders").partition(endedFirst).from(Start.snapshot())))) {
             start = reader.start().get(0);
         }
 
         restore(copies, Duration.ZERO);
         await(() -> RangeMoves.areDone(cluster));
+        List<ShardRange> ended = SimCluster.shardOn(leaderOf(2), 2).span().predecessors();
+        assertThat(start.position().stamp())
+                .isBetween(ended.get(0).until(), ended.get(1).until());
 
         assertRefused(
                 ErrorCode.CURSOR_UNSAFE,
                 () -> read(ReadOptions.feed("orders")
-                        .partition(0)
+                        .partition(endedFirst)
                         .from(Start.after(start))
                         .untilNow()));
         assertThat(snapshot()).isEqualTo(source);
@@ -533,8 +538,7 @@ final class LatestValuesTest extends Story {
     @Test
     void theLargestValuesAreKeptAndRead() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(RETENTION_SECONDS)), SMALL), 1, 1);
-        world.await(cluster.operator.admin().createTable("blobs", 1));
-        world.await(cluster.operator.admin().keepLatest("blobs"));
+        world.await(cluster.operator.admin().keepingLatest().createTable("blobs", 1));
         NamedWriter blobs = world.await(cluster.operator.openNamedWriter("blobs"));
         List<Bytes> values = new ArrayList<>();
         for (int i = 0; i < 2; i++) {
