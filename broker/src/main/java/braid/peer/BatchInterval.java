@@ -33,7 +33,7 @@ final class BatchInterval {
     private static final double WEIGHT_OF_A_LONE_NODE = 2.0 / 3;
 
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
-    private static final int LEAST_PART_OF_WORK = 8;
+    private static final int LEAST_PART_OF_WORK = 16;
 
     /** A leader that takes longer than so many ticks to commit is behind, or is given too little time to run. */
     private static final int TICKS_FOR_A_COMMIT = 4;

@@ -86,6 +86,10 @@ final class TickNeed {
             loop = used.loopMicros() > 0 ? loop : forRounds; // Where no time is measured, the price stands for it.
             double cores = Math.max(loop, perCore * host.cores());
             double busy = coresBusy(perCore, cores);
+            if (coldPeriodsLeft > 0) { // The compilers need as much again.
+                loop *= 2;
+                busy *= 2;
+            }
             double commit = (double) commitMicros / Math.max(1, commits);
             average = BatchInterval.smoothed(
                     average > 0 ? average : tick,

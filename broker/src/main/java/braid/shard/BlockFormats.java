@@ -2,13 +2,14 @@ package braid.shard;
 
 import braid.config.NodeConfig.Tuning;
 import braid.host.Loop;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses the {@link BlockFormat} of each block that this node's leaders make.
  *
  * <p>Compression for storage would lengthen every change's wait, and readers expand it slowly. So blocks stay raw: a page gets LZ4
- * where it is merged, and history is compressed when it is sealed. Only for large batches, or at a rate that would strain disks and links,
- * does the leader compress, once for all replicas.
+ * where it is merged, and history is compressed when it is sealed. Only for large batches, at a rate that would strain disks and links,
+ * or when cores are scarce does the leader compress, once for all replicas.
  */
 final class BlockFormats {
     /** Compression begins once the excess is what that rate brings in this part of a second. */
@@ -17,7 +18,11 @@ final class BlockFormats {
     /** Batches of this part of a full entry come from a bulk load or have large values, and their writers are in no hurry. */
     private static final int BULK_DIVISOR = 16;
 
+    /** A tick this long shows that cores are scarce. Raw blocks would have each replica compress them. */
+    private static final long SCARCE_FROM_MICROS = 8_000;
+
     private final Loop loop;
+    private final LongSupplier tickMicros;
     private final Tuning tuning;
 
     /** The bytes a second that may stay raw. */
@@ -28,7 +33,8 @@ final class BlockFormats {
 
     private long countedAt;
 
-    BlockFormats(Loop loop, Tuning tuning) {
+    BlockFormats(Loop loop, Tuning tuning, LongSupplier tickMicros) {
+        this.tickMicros = tickMicros;
         this.loop = loop;
         this.tuning = tuning;
         this.rate = tuning.keptFromBytesPerSecond();
@@ -40,7 +46,7 @@ final class BlockFormats {
         long now = loop.nowMicros();
         excess = Math.min(2 * limit, Math.max(0, excess - rate * (now - countedAt) / 1e6) + bytes);
         countedAt = now;
-        boolean heavy = excess >= limit
+        boolean heavy = excess >= limit || tickMicros.getAsLong() >= SCARCE_FROM_MICROS
                 || bytes >= (long) tuning.windowBytes() * Math.min(batches, BULK_DIVISOR) / BULK_DIVISOR;
         return new BlockFormat(cuts, tuning.windowBytes() / 256, heavy);
     }

@@ -46,7 +46,7 @@ final class LeaderRounds {
     LeaderRounds(NodeContext context) {
         this.context = context;
         this.clock = new StampClock(context);
-        this.formats = new BlockFormats(context.loop(), context.config().tuning());
+        this.formats = new BlockFormats(context.loop(), context.config().tuning(), context::tickMicros);
         this.gate = WriteGate.of(context);
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class GatherTest {
     private static final long TICK = 20_000;
 
-    private static final long SILENCE = 100;
+    private static final long SILENCE = TICK / 20;
 
     private final World world = new World(1);
     private final Loop loop = world.host("node").loop();

@@ -64,7 +64,7 @@ class BatchIntervalTest {
 
     @Test
     void aNodeThatIsFullOfOtherWorkDoesNotLengthenTheTickForCheapRounds() {
-        assertThat(new Node(20_000).settle(1, 200)).isEqualTo(2_000);
+        assertThat(new Node(20_000).settle(1, 100)).isEqualTo(2_000);
         assertThat(new Node(2_000).settle(1, 3_000)).isGreaterThan(15_000);
     }
 

@@ -18,7 +18,8 @@ class BlockFormatsTest {
     private static final long[] CUTS = {100, 200};
 
     private final World world = new World(1);
-    private final BlockFormats formats = new BlockFormats(world.host("db").loop(), Tuning.DEFAULT);
+    private long tickMicros = 2_000;
+    private final BlockFormats formats = new BlockFormats(world.host("db").loop(), Tuning.DEFAULT, () -> tickMicros);
     private final List<Batch> batches = List.of(batchOf(500));
 
     @Test
@@ -26,6 +27,12 @@ class BlockFormatsTest {
         assertThat(encode(afterBlocksEvery(4_000)).pieces()).noneMatch(Piece::isCompressed);
         assertThat(encode(afterBlocksEvery(1_000)).pieces()).allMatch(Piece::isCompressed);
         assertThat(encode(afterBlocksEvery(4_000)).pieces()).noneMatch(Piece::isCompressed);
+    }
+
+    @Test
+    void itIsCompressedAtALowRateTooWhileTheTickIsLong() {
+        tickMicros = 8_000;
+        assertThat(encode(afterBlocksEvery(8_000)).pieces()).allMatch(Piece::isCompressed);
     }
 
     @Test

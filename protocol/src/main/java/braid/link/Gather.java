@@ -23,8 +23,8 @@ public final class Gather {
     /** One of so many sources may be missing although it never was in the last rounds. */
     private static final int SOURCES_FOR_AN_ABSENCE = 16;
 
-    /** A round that may be complete is taken to be so after this long a silence. */
-    private static final long SILENCE_MICROS = 100;
+    /** A round that may be complete is taken to be so after a silence of this part of a tick. */
+    private static final int SILENCE_DIVISOR = 20;
 
     /** Threads and networks are late by about this much however short the tick. */
     private static final long JITTER_MICROS = 3_000;
@@ -75,7 +75,7 @@ public final class Gather {
         }
         openedAt = timer == null ? now : openedAt;
         long latest = openedAt + Math.max(tick / 4, Math.min(tick / 2, JITTER_MICROS));
-        long complete = heard.size() >= all ? now : heard.size() >= enough ? now + SILENCE_MICROS : latest;
+        long complete = heard.size() >= all ? now : heard.size() >= enough ? now + tick / SILENCE_DIVISOR : latest;
         dueAt = Math.max(Math.min(complete, latest), roundHasFlushed ? budgetFrom : now);
         flushWhenDue(now);
     }
