@@ -1,3 +1,68 @@
 # A tick that follows each node
 
-The rule is in `BatchInterval`.
+**Problem.** [The last rule](batch-interval.md) priced a round over the whole cluster, and allowed it 2.75 cores. On 48 servers it chose 20 ms while most of their cores were idle.
+Its prices were also those of one machine: on the machine of these runs, a round cost about 1.7 times as much.
+
+**The rule** (`BatchInterval`, `TickNeed`). Four times a second, each busy node works out the tick that it needs, and the longest counts.
+
+```
+busy   = the busier of its loop and 1.2 x its machine, as measured
+part   = the price of its rounds / the CPU time that it used
+needed = tick x busy x (1 + 2/3 part), but no more than makes rounds a sixteenth of its work,
+         and at least a quarter of its commits' time
+```
+
+Where rounds are all the work, a loop rests at 60% and a machine at 50%. A full loop lengthens the tick by up to two thirds in each period. Answers carry the tick, so a busy writer follows within a round.
+Silence leaves it as it is. Each replica on a machine adds 40 µs to the least tick, and a node's first 3 s of work count double. A node that has [its machine to itself](where-the-time-goes.md) may fill more of it.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed 4 ms | Right for three nodes on this machine. 48 nodes on it fell behind at 14 ms, with a p99 of 209 ms on 17.5 cores. |
+| Price / idle time, for each node | Not built. Its gain at rest is the true cost over the price, so it swings on a slow machine. |
+| Scale the tick until the busiest is at a fixed limit | Not built. Work that is not rounds, near that limit, throws the tick to 20 ms. |
+| The lesser of that and the old rule | Not built. Among 48 servers one is always compiling, so the old rule would always decide. |
+| 27879dc0's: the lesser of price and measurement, a square root, and two reserves | Not ported. It is long, and takes a process that is stopped four fifths of the time for an idle one. |
+| Tell machines apart by the kernel's boot id | Not built. Virtual machines from one snapshot may share it. Only the reserve needs to know, and it goes by host names. |
+| **Scale the tick, with a limit that follows the part of rounds** | Chosen. A wrong price only moves the limit, and `BatchIntervalTest` brings 2,000 loads to rest with prices wrong by up to three times. |
+
+## What a tick costs
+
+Tidewell on three nodes, with [switches](../experiments/tick/README.md) that took turns. Each cell is p50 / p99 in ms, and server cores. Rows are separate runs, and the last had a quicker host.
+
+| | 2 ms | 3 ms | 4 ms |
+| --- | --- | --- | --- |
+| Twelve shards, three proxies | 12.3 / 28.4, 8.7 | 11.8 / 26.7, 8.4 | 11.2 / 21.9, 7.8 |
+| One log | 11.0 / 25.7, 5.3 | 9.8 / 20.2, 4.7 | 10.3 / 19.5, 4.3 |
+| Twelve shards, with relays that wait and [writes in slices](cheap-rounds.md) | | 8.6 / 17.5, 6.4 | 9.4 / 17.4, 5.7 |
+
+Below 4 ms the p99 gained nothing, and the busiest loop was then 68 to 85% busy. My first limit, half of a loop, chose about 7 ms and gave 12.8 / 23.3 on 4.2 cores. 0.6.1 had 16.3 / 27.4 on 3.4 in that series.
+
+## Beside 0.6.1
+
+The host withheld up to 16 of 32 cores for minutes, and runs in turn then said nothing: the same build had a p99 of 18 ms and of 277. So both builds ran at the same moment, each on 16 cores.
+These are single pairs, at b34fc621 with switches, and every delivery was right. Each cell is p50 / p99 in ms, and server cores.
+
+| Load | 0.6.1 | New | p99 of the cold start | Cores withheld |
+| --- | --- | --- | --- | --- |
+| A tenth of Tidewell | 15.9 / 29.3, 2.0 | 9.8 / 21.9, 3.8 | 210 → 498 | 0 |
+| Bursts | 22.9 / 58.4, 2.8 | 21.4 / 50.9, 3.9 | 268 → 291 | 0.1 |
+| Full rate after silence | 22.4 / 49.4, 4.7 | 21.5 / 51.7, 5.1 | 872 → 1,384 | 0.1 |
+| 7 nodes, half the rate | 17.5 / 31.0, 4.0 | 14.0 / 31.7, 5.0 | 782 → 1,352 | 0 |
+| 24 nodes, half the rate | 23.0 / 72.7, 5.2 | 22.8 / 44.3, 5.5 | 3,981 → 6,193 | 3.5 |
+| `idle.json` | 8.6 / 27.9, 1.4 | 9.4 / 28.8, **1.6** | 91 → 184 | 0 |
+| `tidewell-faults` on 33 nodes, a quarter of the rate and time | 24.8 / 56.6, 5.8; longest 453 | 22.3 / 58.6, 6.5; longest 451 | 1,761 → 2,114 | 0.1 |
+| `capacity` at 1,200,000 a second | 477 / 5,669, 6.4 | **4,145 / 9,437**, 6.1 | 3,146 → 8,159 | 1.8 |
+| Six nodes at 600,000 a second, which all stutter for 4 s | 109 / 3,129, 5.7 | **557 / 4,882**, 6.6 | 1,188 → 1,819 | 0 |
+| Tidewell on three nodes | 14 / 26 s | 15 / 27 s | | 11 |
+| 24 nodes, half the rate | 1.6 / 8.1 s | **6.7 / 11.4 s** | | 11 |
+
+An earlier pair of 48 nodes, in turn and with 8 cores withheld, had 46 / 135 ms against **155 / 602**. The new build has all other changes of this release too.
+
+**Wrong guess:** that the rule and raw blocks could only help. Where cores ran out, and in every cold start, the new build was worse. Four things were then changed together:
+large blocks [are compressed again](one-busy-log.md#the-port) once the tick is 8 ms, the tick grows until rounds are a sixteenth of the work and not an eighth, cold periods count double, and [a round's silence](gathering.md) grows with the tick.
+
+## Limits
+
+- On 48 separate servers the rule chose 10 to 16 ms, though the median node needed 4 to 5: one to three leaders on starved hosts took 40 to 240 ms to commit. Taking a high percentile of the nodes, and not the longest, is the next thing to try.
+- Containers with their own addresses on one machine each take themselves for alone.
+- The rule spends idle cores. A tenth of Tidewell takes nearly twice the cores that it did.

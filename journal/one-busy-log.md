@@ -40,3 +40,6 @@ With the default twelve shards, Tidewell's blocks are too small for zstd at any 
 
 Two things were new since 27879dc0. A draft can be refused for its date, and its successors are then gathered again too. And a `BatchValidator` has state, so each thread gets its own.
 The highest rate of one log was not measured again.
+
+**Wrong guess:** that raw blocks cost nothing below 48 MiB a second. Each replica compresses them for its own history. Six nodes on 16 cores at 600,000 writes a second took 6.6 cores, against 5.7 for 0.6.1 at the same moment,
+and [fell further behind after a fault](measured-tick.md#beside-061). So from a tick of 8 ms, which shows that cores are scarce, large blocks are compressed as before.
