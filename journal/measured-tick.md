@@ -1,7 +1,6 @@
 # A tick that follows each node
 
 **Problem.** [The last rule](batch-interval.md) priced a round over the whole cluster, and allowed it 2.75 cores. On 48 servers it chose 20 ms while most of their cores were idle.
-Its prices were also those of one machine: on the machine of these runs, a round cost about 1.7 times as much.
 
 **The rule** (`BatchInterval`, `TickNeed`). Four times a second, each busy node works out the tick that it needs, and the longest counts.
 
@@ -17,7 +16,7 @@ Silence leaves it as it is. Each replica on a machine adds 40 µs to the least t
 
 | Option | Verdict |
 | --- | --- |
-| A fixed 4 ms | Right for three nodes on this machine. 48 nodes on it fell behind at 14 ms, with a p99 of 209 ms on 17.5 cores. |
+| A fixed 4 ms | Right for three nodes on this machine. 48 nodes on it fell behind with ticks of 6 to 14 ms in turn: a p99 of 389 ms, on 17.5 cores. |
 | Price / idle time, for each node | Not built. Its gain at rest is the true cost over the price, so it swings on a slow machine. |
 | Scale the tick until the busiest is at a fixed limit | Not built. Work that is not rounds, near that limit, throws the tick to 20 ms. |
 | The lesser of that and the old rule | Not built. Among 48 servers one is always compiling, so the old rule would always decide. |
@@ -39,7 +38,7 @@ Below 4 ms the p99 gained nothing, and the busiest loop was then 68 to 85% busy.
 
 ## Beside 0.6.1
 
-The host withheld up to 16 of 32 cores for minutes, and runs in turn then said nothing: the same build had a p99 of 18 ms and of 277. So both builds ran at the same moment, each on 16 cores.
+The host withheld up to 16 of 32 cores for minutes, and runs in turn then said nothing: a fixed tick of 4 ms had a p99 of 18 ms in one and of 277 in another. So both builds ran at the same moment, each on 16 cores.
 These are single pairs, at b34fc621 with switches, and every delivery was right. Each cell is p50 / p99 in ms, and server cores.
 
 | Load | 0.6.1 | New | p99 of the cold start | Cores withheld |
