@@ -46,7 +46,8 @@ final class BlockFormats {
         long now = loop.nowMicros();
         excess = Math.min(2 * limit, Math.max(0, excess - rate * (now - countedAt) / 1e6) + bytes);
         countedAt = now;
-        boolean heavy = excess >= limit || tickMicros.getAsLong() >= SCARCE_FROM_MICROS
+        boolean heavy = excess >= limit
+                || tickMicros.getAsLong() >= SCARCE_FROM_MICROS
                 || bytes >= (long) tuning.windowBytes() * Math.min(batches, BULK_DIVISOR) / BULK_DIVISOR;
         return new BlockFormat(cuts, tuning.windowBytes() / 256, heavy);
     }
