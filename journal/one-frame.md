@@ -76,3 +76,27 @@ Mean ms of the read side's stages on one machine, in the second and fourth runs 
 
 A profile at 450 changes a round, with three leaders and no waiting, on a crowded machine, gave these ms of CPU for a round. Servers: socket writes 5.1, encoding 1.3, visiting subscribers 1.2, merging 0.6, and shards' subscriptions 0.3.
 Readers: LZ4 3.7, the benchmark's checks about 5, decoding 2.6, socket reads 1.8, and the library's subscriptions and inbox 1.6. Most of the last three is cache misses. So no one step is left that is worth more than about 0.3 ms of the wait.
+
+## Later, and beside 0.6.1
+
+With the later write path, switches within a run gave the opposite for waiting relays on a quiet host: 9.4 / 17.4 ms on 5.7 cores against 8.3 / 15.6 on 6.1 with three nodes, and 21.9 / 42.9 against 20.9 / 37.9 with 24.
+So waiting costs about 1 ms while cores are idle, and gains when they are short. It was left on. Tying it to the load is still to be tried.
+
+These pairs are of the whole build (24eca7fa or a9128433), not of the read side alone, with default settings and 5 to 9 s measured. Each cell is p50 / p99 in ms, then server cores. The host withheld 0 to 6 cores, and the side that
+lost more mostly did worse.
+
+| Workload | 0.6.1 | Now | Host |
+| --- | --- | --- | --- |
+| `speed/own-layout` | 200 / 428, 4.3 | 12.6 / 25, 4.8 | Far worse for 0.6.1, so no comparison |
+| `speed/large-values` | 18.6 / 38, 4.5 | 7.3 / 21, 5.1 | Worse for 0.6.1 |
+| HTTP workers, a tenth of the rate | 59 / 111, 12.7 | 55 / 97, 9.2 | Worse for 0.6.1 |
+| `speed/huge-values`, twice | 24 / 74, 1.6; 29 / 75, 2.1 | 24 / 91, 1.8; 22 / 58, 1.7 | |
+| TLS | 18.8 / 31, 4.2 | 14.9 / 29, 5.4 | Worse now |
+| `own-feeds`, live teams | 24 / 67, 8.3 | 34 / 119, 13.4 | Worse now |
+| The same | 61 / 315, 13.5 | 26 / 155, 12.8 | Bad for both |
+| Its quiet feed, in those two pairs | 25 / 94; 80 / 467 | 42 / 158; 33 / 198 | |
+| `idle`, before quiet crowds were kept from shortcuts | 9.2 / 29, 1.40 | 12.0 / 41, 1.85 | Worse now |
+| `speed/catch-up`, the late team's p99 in s | 4.4; 4.7; 5.1 | **6.6; 7.9; 7.1** | Worse now, but alike in the third |
+| The live team's p99 beside it | 33; 29; 39 | **179; 83; 46** | |
+
+**Catching up is slower in all three pairs, and that was not traced.** A guess: `HistoryRate` lets the live wait rise by half a tick, so a shorter tick lowers the pace. `idle` was not timed again after the fix.
