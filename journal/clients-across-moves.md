@@ -52,6 +52,13 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | `CopiedSource` | The last changes are written once the last reader has passed the moves. | Passing them can take longer than a retention of 1 s (seed 5070), and the reader is then rightly told that it has expired. |
 | `DisturbedRecovery` | The operator repeats the recovery while lost successors turn up. No founding shard may be among them. | A recovered catalog learns of them only from the shards. |
 
+A second reader found no check looser without moves, and these faults with them. **They are not mended yet.**
+
+- `Loss.mayBeInherited` and `ClientHistory.mayLackNumbers` ask whether a shard has ended by now, not whether it had when it lost the write. So they also excuse a gap
+  where the shard was moved after its loss, or after a restore, though no successor counted those writes. `mayLackNumbers` needs no lost write, and has no bound.
+  The remedy: let `Loss` note which shards had ended or were in a decided move, and excuse only those.
+- No random run has both a loss and a retired shard, since disasters come only in runs that trim nothing.
+
 ## What the random runs found
 
 | Seeds | Fault | Cause | Now |
@@ -59,7 +66,11 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | 115, 265, 275, 5145 | A Kafka producer that began after the last loss was ended. | Nodes that a recovery had left out returned with a successor that the catalog never had. It elected a leader, which told the catalog of the recoveries of its own abandoned history. | A successor that the catalog lacks reports none, whether or not it had begun. |
 | 420 | A reader never got its `CURSOR_EXPIRED`. | At a shard's end a flow has no epoch, so the leaders are asked. The flow passed an empty stretch and failed before they answered, and the next flow asked again, for ever. | The late answer serves for the next flow. |
 | 692 | The controller never came to rest. | The evening out of shards and the repair of replicas undid each other. | Mended in the controller. |
+| 5382 | An idle stream's cursor expired in vain. | A successor that had trimmed only another table kept a note of inherited changes. The pruner passed it over, so the note fell behind the layouts and became a floor for all streams. | **Open.** The remedy: `Pruner.drop` asks every successor. |
+| 5475 | One replica never erased a table's expired or dropped changes. **This needs no move.** | While it copied a checkpoint, its own log sealed a window of a file that the copy had ended. The inventory then took the file for unended until a restart, and only ended files are rewritten. | **Open.** The remedy: `History.restore` reads such files anew. |
 | 725 | A kafka-go member with a session of 2 s was expelled again and again. No answer was wrong. | The check of its eight offsets took longer than its session, on a slow network. Ended shards add round trips to each lookup. | **Open.** |
+
+The remedies for 5382 and 5475, each with a test that fails without it, are on the branch `moves-clients`. They missed the freeze.
 
 ## On real nodes
 
