@@ -197,11 +197,13 @@ final class Flow implements PageSource.Sink {
                 && subscribers.stream().anyMatch(Subscriber::canSend);
     }
 
-    /** Returns whether pages have been waiting since a moment, with no subscriber able to take them. */
+    /** Returns whether pages are waiting, with no subscriber able to take them. */
+    boolean isStalled() {
+        return taken.isBefore(ring.head()) && subscribers.stream().noneMatch(Subscriber::canSend);
+    }
+
     boolean isStalledSince(long moment) {
-        return takenAt < moment
-                && taken.isBefore(ring.head())
-                && subscribers.stream().noneMatch(Subscriber::canSend);
+        return takenAt < moment && isStalled();
     }
 
     long takenAt() {

@@ -315,9 +315,8 @@ final class Flows {
         if (all.stream().mapToLong(flow -> flow.ring.bytes()).sum() > ringBudget()) {
             List.copyOf(all).forEach(Flow::trim); // Each filled its share while there were fewer.
         }
-        long now = now();
         List<Flow> waiting = all.stream()
-                .filter(flow -> flow.hasSubscribers() && flow.isStalledSince(now))
+                .filter(flow -> flow.hasSubscribers() && flow.isStalled())
                 .sorted(Comparator.comparingLong(Flow::takenAt).reversed())
                 .toList();
         long room = HeapShare.WAITING_FLOWS.of(context.host());
