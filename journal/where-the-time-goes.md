@@ -136,3 +136,69 @@ Nodes were marked as slow 16 times during it. Release 0.5.0 had carried 5.4 mill
 | The tail is some machines that stay slow | Let the quicker follower commit, and move roles off servers whose hosts withhold their cores |
 | Relays are the first to fill | Use more of them, and keep pages small |
 | On one machine the collector comes next | Let less survive a collection |
+
+## The second table
+
+This is `035f561c`, with the [measured tick](measured-tick.md), readers that go straight to their mergers while they are few, and more relays, in turn with release 0.6.1.
+It ran on a new set of 48 servers and 16 clients, with default settings, 25 s of warm-up and 20 s measured. Every delivery of all twelve runs was right.
+`8ba5a928` and what followed it came later, and were not run on separate servers. Waits are good to 4 to 7 ms at the worst moment.
+
+| | p50 of each run, ms | p99 of each run, ms | p99.9 | Server cores | Withheld cores of 160 | p99 of the warm-up |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 teams, 0.6.1 | 32.1, 33.5, 33.8 | 87, 81, 95 | 369, 152, 260 | 9.5 to 11.2 | 10, 12, 15 | 377, 157, 195 |
+| **60 teams, now** | **20.1, 21.4, 18.6** | **56, 53, 79** | 98, 102, 279 | 17.3 to 17.5 | 12, 15, 15 | 297, 303, 430 |
+| Six teams, 0.6.1 | 30.8, 30.0, 32.8 | 57, 60, 63 | 99, 97, 108 | 8.6 to 9.3 | 8, 9, 9 | 139, 179, 134 |
+| **Six teams, now** | **16.6, 18.2, 13.7** | **59, 52, 37** | 122, 84, 80 | 13.8 to 14.7 | 17, 24, 12 | 295, 212, 195 |
+| **The limit:** four bare hops and a sync, before, between and after | 4.2, 5.0, 4.6 | 24, 35, 29 | 47, 107, 98 | | | |
+| Six bare hops with one follower | 6.6, 7.4, 7.6 | 39, 44, 36 | 79, 96, 62 | | | |
+
+- **With 60 teams, the median run's p50 is 0.60 of 0.6.1's, and its p99 0.65.** With six teams they are 0.54 and 0.88, and the p99s' ranges overlap.
+- **The target of 20 ms, with a median of 10, is missed.** The p99 is 1.8 to 1.9 times the limit, which was itself above that target. The median is 3.6 to 4.4 times the limit.
+- **It costs 1.6 to 1.7 times the server cores.** The hosts also withheld more from the new build, with six teams twice as much. Probably each wake-up is another chance to wait for the host.
+- **The first 25 s from cold are worse:** their p99 was higher in five of six pairs.
+
+The tick was 3.5 to 6.5 ms at the runs' ends, and at most 10. The stages are those of the first run with 60 teams, which had the median p99, and of the second with six.
+
+| Until | 60 teams: p50 / p99 / slowest | Each machine's p50: median / 90% / last machine | Each machine's p99: the same | Share of the slowest that it held up | Six teams: p50 / p99 / slowest |
+| --- | --- | --- | --- | --- | --- |
+| The proxy, with the tick | 6.7 / 24 / 16 | 6.5 / 7.2 / 7.2 | 22 / 31 / 31 | 18% | 6.5 / 24 / 19 |
+| The leader | 2.0 / 6.2 / 2.5 | 2.0 / 2.3 / 3.2 | 5.6 / 7.6 / 8.3 | 0 | 1.9 / 7.4 / 6.5 |
+| Gathered | 0.4 / 3.2 / 0.7 | 0.4 / 0.5 / 0.5 | 3.2 / 3.4 / 3.4 | 0 | 0.3 / 3.0 / 2.3 |
+| Encoded | 0.1 / 0.5 / 0.1 | 0.1 / 0.1 / 0.1 | 0.5 / 0.6 / 1.0 | 0 | 0.1 / 0.7 / 1.4 |
+| Committed and applied | 3.5 / 13 / 5.5 | 3.4 / 5.3 / 6.8 | 11 / 15 / 16 | 3% | 3.9 / 20 / 23 |
+| Merged | 0.2 / 8.2 / 1.5 | 0.2 / 0.3 / 0.5 | 7.3 / 11 / 12 | 1% | 0.2 / 8.6 / 4.1 |
+| The relay | 1.8 / 13 / 10 | 1.7 / 3.5 / 4.0 | 8.5 / 20 / 24 | 14% | 0.03 / 1.2 / 0.8 |
+| Sent | 1.5 / 4.7 / 2.3 | 1.7 / 1.9 / 2.0 | 4.2 / 6.2 / 7.6 | 0 | 0.01 / 0.2 / 0.1 |
+| The worker | 0.8 / 24 / **33** | 0.7 / 1.9 / 5.9 | 10 / 42 / **55** | **64%** | 2.3 / 22 / 13 |
+| **All** | 20.1 / 56 / 71 | | | | 18.1 / 55 / 71 |
+| Of the slowest, in collectors' pauses | 1.7 | | | | 1.4 |
+
+| % of a machine's cores with 60 teams, median / 90% machine | 16 leaders | 22 relays | 6 that relay and proxy | 16 clients |
+| --- | --- | --- | --- | --- |
+| Computing | 13 / 15 | 8 / 10 | 12 / 13 | 10 / 12 |
+| System calls | 7 / 7 | 7 / 8 | 7 / 8 | 3 / 5 |
+| Sending, outside the process | 25 / 26 | 24 / 30 | 29 / 35 | 17 / 19 |
+| Waiting for the host | 5 / 16 | 4 / 19 | 10 / 26 | 4 / 27 |
+| Idle | 49 / 56 | 53 / 61 | 39 / 54 | 63 / 69 |
+| Share of the time in which the disk was busy | 21 / 26 | 16 / 24 | 11 / 15 | 0 |
+
+The last were again on slower machines. One client had 34% of the slowest in this run, and 61% in the run with a p99 of 79. The worst client lost 1.9 of its 4 cores in both.
+
+### Changes timed on separate servers
+
+These ran on another set of machines, at a tick of 16 to 20 ms. The hosts' noise hides the p99s, so the gains are read from the stages.
+
+| Change | Runs | Gain |
+| --- | --- | --- |
+| Six teams read from their mergers | Two, against four without | The relay's stage, 1.2 to 1.7 ms of the median |
+| Writers send straight to the leaders. This is not in the product. | Two, against two | 1.8 to 1.9 ms of the median, on no more cores. The commit rose by 0.5 to 0.7 ms. It was not timed at a short tick. |
+| A fixed tick of 8 ms | One, against two | 6 to 8 ms of the median, for 3.3 more cores |
+| Relays of eight readers, not sixteen | One, against one | The last stage's p99 fell from 26 to 11 ms, but the hosts withheld half as much in that run. |
+| [Both followers; moving roles off slow hosts](slow-hosts.md) | Eleven; two pairs | None in the p99 |
+
+### What stands in the way
+
+- **Of the p99: the hosts.** Bare threads have 24 to 35 ms on these machines, and 30 to 86% of the slowest were held up on the way to a worker. Servers that are not shared would show what Braid itself leaves.
+- **Of the median: hops and the tick.** The first stage takes 5 to 7 ms, the hop to the leader 2, and the commit 3 to 4, against 2.7 for a bare round trip and sync. Direct writes are the next 2 ms.
+  One slow leader still lengthens the tick for all, through the time of its commits.
+- **On one quiet machine: the collector,** which was not changed.
