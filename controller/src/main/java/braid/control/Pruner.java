@@ -158,7 +158,8 @@ final class Pruner {
                         .map(home -> Fences.mergeThrough(leaders, home, feed.id(), oldestKept))
                         .toList())
                 .thenCompose(merged -> Futures.all(parts.stream()
-                        .filter(part -> part.trimmed != Stamps.NONE)
+                        // A successor may have a note of inherited changes, which must not fall behind the layouts.
+.filter(part -> part.trimmed != Stamps.NONE || part.range.since() != Stamps.NONE)
                         .map(part -> leaders.call(new NoteEmptied(part.range.shard(), feed.id(), oldestKept, since))
                                 .thenApply(note -> withoutInheritedFloor(feed, part, note)))
                         .toList()))

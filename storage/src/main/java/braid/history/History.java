@@ -307,6 +307,10 @@ public final class History {
         onMoved();
         sealer.abandon();
         onCheckpointed(manifest);
+        // The log may have sealed a window of a file after the copy had ended it.
+        if (inventory.surveyed().isDone()) {
+            inventory.surveyUnended(inventory.retained(trimmedThrough(), manifest.openStart()));
+        }
     }
 
     public void delete() {

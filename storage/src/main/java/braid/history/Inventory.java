@@ -78,6 +78,17 @@ final class Inventory {
         }
     }
 
+    /** Reads anew what the disk says of the files among these that are not known to have ended. */
+    void surveyUnended(List<StoredFile> some) {
+        List<Long> starts = some.stream()
+                .filter(file -> !file.isEnded())
+                .map(StoredFile::start)
+                .toList();
+        if (!starts.isEmpty()) {
+            describe(starts, () -> {});
+        }
+    }
+
     /** Notes a file that was rewritten, and needs no kept segment any more. */
     void onReplaced(StoredFile file) {
         StoredFile before = files.remove(file.start());
@@ -198,9 +209,13 @@ final class Inventory {
             return;
         }
         List<Long> step = starts.subList(0, Math.min(SURVEY_STEP, starts.size()));
-        run(() -> step.stream().map(writer::describe).toList(), found -> {
+        describe(step, () -> survey(starts.subList(step.size(), starts.size())));
+    }
+
+    private void describe(List<Long> starts, Runnable then) {
+        run(() -> starts.stream().map(writer::describe).toList(), found -> {
             found.stream().filter(file -> files.containsKey(file.start())).forEach(this::put);
-            survey(starts.subList(step.size(), starts.size()));
+            then.run();
         });
     }
 

@@ -152,6 +152,19 @@ class DamageTest {
                 .isEqualTo(5);
     }
 
+    @Test
+    void aCopiedFileStaysEndedThoughTheLogSealsOneOfItsWindowsAgain() {
+        start(1, 0);
+        sound.writeWindows(2, 1, 2);
+        victim.copyFile(sound, Manifest.decode(sound.checkpoint), 0);
+        victim.writeWindows(1, 1, 2);
+
+        victim.logs.restore(sound.checkpoint);
+        victim.settle();
+
+        assertThat(victim.logs.history().endedFiles()).singleElement().matches(file -> file.isEnded());
+    }
+
     private void start(long seed, int windows) {
         World world = new World(seed);
         victim = new TestingShard(world, "victim", 2);
