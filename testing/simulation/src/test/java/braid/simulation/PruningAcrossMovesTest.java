@@ -31,6 +31,8 @@ class PruningAcrossMovesTest extends Story {
         pruneAll();
         pruneAll();
         save(keyOfStream(0));
+        world.await(move(keyOfStream(1), 3));
+        world.await(move(keyOfStream(1), 1));
         pruneAll();
         pruneAll();
 
