@@ -52,6 +52,13 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | `CopiedSource` | The last changes are written once the last reader has passed the moves. | Passing them can take longer than a retention of 1 s (seed 5070), and the reader is then rightly told that it has expired. |
 | `DisturbedRecovery` | The operator repeats the recovery while lost successors turn up. No founding shard may be among them. | A recovered catalog learns of them only from the shards. |
 
+A second reader found no check looser without moves, and these faults with them. **They are not mended yet.**
+
+- `Loss.mayBeInherited` and `ClientHistory.mayLackNumbers` ask whether a shard has ended by now, not whether it had when it lost the write. So they also excuse a gap
+  where the shard was moved after its loss, or after a restore, though no successor counted those writes. `mayLackNumbers` needs no lost write, and has no bound.
+  The remedy: let `Loss` note which shards had ended or were in a decided move, and excuse only those.
+- No random run has both a loss and a retired shard, since disasters come only in runs that trim nothing.
+
 ## What the random runs found
 
 | Seeds | Fault | Cause | Now |
