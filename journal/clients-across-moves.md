@@ -66,16 +66,9 @@ A second reader found no check looser without moves, and these faults with them.
 | 115, 265, 275, 5145 | A Kafka producer that began after the last loss was ended. | Nodes that a recovery had left out returned with a successor that the catalog never had. It elected a leader, which told the catalog of the recoveries of its own abandoned history. | A successor that the catalog lacks reports none, whether or not it had begun. |
 | 420 | A reader never got its `CURSOR_EXPIRED`. | At a shard's end a flow has no epoch, so the leaders are asked. The flow passed an empty stretch and failed before they answered, and the next flow asked again, for ever. | The late answer serves for the next flow. |
 | 692 | The controller never came to rest. | The evening out of shards and the repair of replicas undid each other. | Mended in the controller. |
-<<<<<<< HEAD
-| 5382 | An idle stream's cursor expired in vain. | A successor that had trimmed only another table kept a note of inherited changes. The pruner passed it over, so the note fell behind the layouts and became a floor for all streams. | **Open.** The remedy: `Pruner.drop` asks every successor. |
-| 5475 | One replica never erased a table's expired or dropped changes. **This needs no move.** | While it copied a checkpoint, its own log sealed a window of a file that the copy had ended. The inventory then took the file for unended until a restart, and only ended files are rewritten. | **Open.** The remedy: `History.restore` reads such files anew. |
-=======
 | 5382 | An idle stream's cursor expired in vain. | A successor that had trimmed only another table kept a note of inherited changes. The pruner passed it over, so the note fell behind the layouts and became a floor for all streams. | The pruner asks every successor (`PruningAcrossMovesTest`). |
 | 5475 | One replica never erased a table's expired or dropped changes. **This needs no move.** | While it copied a checkpoint, its own log sealed a window of a file that the copy had ended. The inventory then took the file for unended until a restart, and only ended files are rewritten. | Such files are read anew when the checkpoint is installed (`DamageTest`). |
->>>>>>> moves-clients
 | 725 | A kafka-go member with a session of 2 s was expelled again and again. No answer was wrong. | The check of its eight offsets took longer than its session, on a slow network. Ended shards add round trips to each lookup. | **Open.** |
-
-The remedies for 5382 and 5475, each with a test that fails without it, are on the branch `moves-clients`. They missed the freeze.
 
 ## On real nodes
 
