@@ -28,7 +28,7 @@ All figures are from one virtual machine of 32 cores, in runs where the host wit
 One batch for a writer and replica set would save four fifths of the batches, so at most 0.4 of 8 cores (computed). It needs sessions that span shards, and was not built.
 
 **The floor** of a round with three leaders is 64 batches read, 64 answers, 240 deliveries, about 24 messages between nodes and three syncs. At 12 µs a write, 7 a read and 150 a sync, that is about 5 ms of CPU, or 1.3 cores at 4 ms (computed).
-The changes themselves take about 2 more, with history. The best below is 5.4.
+The changes themselves take about 2 more, with history. The cheapest design below with three leaders takes 5.4.
 
 ## What was tried
 

@@ -60,6 +60,31 @@ An earlier pair of 48 nodes, in turn and with 8 cores withheld, had 46 / 135 ms 
 **Wrong guess:** that the rule and raw blocks could only help. Where cores ran out, and in every cold start, the new build was worse. Four things were then changed together:
 large blocks [are compressed again](one-busy-log.md#the-port) once the tick is 8 ms, the tick grows until rounds are a sixteenth of the work and not an eighth, cold periods count double, and [a round's silence](gathering.md) grows with the tick.
 
+## The result
+
+7f94dec2, with those four changes and all others of this release, in turn with 0.6.1 on all 32 cores. Default settings, and 10 s measured after 22 s (three nodes) or 18 s (48). Every delivery was right.
+Each cell is p50 / p99 in ms, server cores, and in brackets the cores withheld.
+
+| Tidewell | First | Second | Third |
+| --- | --- | --- | --- |
+| 3 nodes, 0.6.1 | 17.5 / 28.3, 3.2 (0) | 17.7 / 28.5, 3.1 (0.1) | 20.0 / 32.0, 3.9 (0) |
+| 3 nodes, new | 17.8 / **39.7**, 5.8 (1.1) | 9.7 / 18.4, 4.1 (0) | 11.7 / 21.6, 4.3 (0) |
+| 48 nodes, 0.6.1 | 24.4 / 38.1, 7.5 (0.2) | 23.2 / 36.1, 6.8 (0) | 25.2 / 39.4, 8.1 (0.5) |
+| 48 nodes, new | 50.2 / **391**, 14.5 (4.7) | 25.9 / **277**, 13.0 (0.4) | 20.5 / **47.9**, 11.5 (0) |
+
+No target is met. **On 48 nodes the p99 is worse in all three runs, on over half as many cores again.** The median second had a p99 of 171, 47 and 34 ms, against 36 to 39.
+Most of the slowest deliveries' time in the two bad runs, 347 and 212 ms, passed between the relay and the worker. That was not traced further, so it may be the tick, the writes in slices, the relays' new messages or the benchmark's readers.
+The tick ended at 13 ms in the two quieter runs. A reserve of 70 µs a replica would hold this cluster at 20 ms, as before; it was not tried.
+
+| Single runs | 0.6.1, at the same moment on 16 cores | New |
+| --- | --- | --- |
+| Six nodes at 600,000 a second, which all stutter for 4 s | 124 / 3,015, 5.0 | 119 / 3,015, 5.1 |
+| `capacity` at 1,200,000 a second | 37.9 / 103, 7.0 | 34.6 / 116, 7.4 |
+| `tidewell-faults` in a quarter of the time, on 32 cores | Not run | 19.5 / 44.3, 11.4; longest 473 |
+| Three nodes with one log, on 32 cores | Not run | 9.0 / 17.5, 4.1 |
+
+So the loss near the highest rate is gone in one pair each, on a quieter host than before. The p99 of a cold start on three nodes is still longer: 309 to 381 ms, against 202 to 226.
+
 ## Limits
 
 - On 48 separate servers the rule chose 10 to 16 ms, though the median node needed 4 to 5: one to three leaders on starved hosts took 40 to 240 ms to commit. Taking a high percentile of the nodes, and not the longest, is the next thing to try.
