@@ -28,6 +28,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [stage-trace](stage-trace.md) | A trace of stages that no message carries |
 | [measured-tick](measured-tick.md) | A tick that follows each node |
 | [cheap-rounds](cheap-rounds.md) | What a round costs |
+| [gathering](gathering.md) | When a round is complete |
+| [one-busy-log](one-busy-log.md) | One busy log on many cores |
 | [one-frame](one-frame.md) | One message for a worker's streams |
 | [shortcuts](shortcuts.md) | Readers at the merger, or a second way round a relay |
 | [slow-hosts](slow-hosts.md) | Servers whose hosts are slow now and then |
@@ -217,4 +219,5 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [names](names.md) | Former names of classes |
 | [second-fixes-after-060](second-fixes-after-060.md) | The second session of fixes after 0.6.0 |
 | [third-fixes-after-060](third-fixes-after-060.md) | The third session of fixes after 0.6.0 |
+| [wait-moves-snapshots](wait-moves-snapshots.md) | The wait, moves, snapshots and the capture: figures, regressions and what is open |
 | [work-set-aside](work-set-aside.md) | The work after 0.6.0 that was set aside |

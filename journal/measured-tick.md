@@ -12,7 +12,7 @@ needed = tick x busy x (1 + 2/3 part), but no more than makes rounds a sixteenth
 ```
 
 Where rounds are all the work, a loop rests at 60% and a machine at 50%. A full loop lengthens the tick by up to two thirds in each period. Answers carry the tick, so a busy writer follows within a round.
-Silence leaves it as it is. Each replica on a machine adds 40 µs to the least tick, and a node's first 3 s of work count double. A node that has [its machine to itself](where-the-time-goes.md) may fill more of it.
+Silence leaves it as it is. Each replica on a machine adds 68 µs to the least tick, and a node's first 3 s of work count double. A node that has [its machine to itself](where-the-time-goes.md) may fill more of it.
 
 | Option | Verdict |
 | --- | --- |
@@ -74,7 +74,19 @@ Each cell is p50 / p99 in ms, server cores, and in brackets the cores withheld.
 
 No target is met. **On 48 nodes the p99 is worse in all three runs, on over half as many cores again.** The median second had a p99 of 171, 47 and 34 ms, against 36 to 39.
 Most of the slowest deliveries' time in the two bad runs, 347 and 212 ms, passed between the relay and the worker. That was not traced further, so it may be the tick, the writes in slices, the relays' new messages or the benchmark's readers.
-The tick ended at 13 ms in the two quieter runs. A reserve of 70 µs a replica would hold this cluster at 20 ms, as before; it was not tried.
+The tick ended at 13 ms in the two quieter runs. Those runs had a reserve of 40 µs a replica.
+
+It was then raised to 68, which holds this cluster at 20 ms, as before (159b8db1). That removes the symptom, and the cause of the tail at 13 ms is still unknown. Every delivery was right. The brackets have the seconds that the cores waited for the host.
+
+| Tidewell | First | Second | Third |
+| --- | --- | --- | --- |
+| 48 nodes, 0.6.1 | 24.2 / 38.1, 7.6 (13) | 25.3 / 39.7, 8.2 (19) | 23.9 / 37.1, 7.2 (2) |
+| 48 nodes, new | 25.7 / 41.7, 9.9 (7) | 24.8 / 39.2, 8.7 (11) | 24.4 / 38.1, 8.4 (1) |
+| 3 nodes, 0.6.1 | 21.5 / 44.0, 3.9 (53) | 18.3 / 29.2, 3.2 (61) | 19.1 / 31.4, 3.4 (35) |
+| 3 nodes, new | 32.6 / **96.3**, 5.4 (339) | 20.2 / **43.3**, 5.7 (60) | 14.1 / **32.8**, 5.0 (137) |
+
+So 48 nodes wait about as long as on 0.6.1, on 14% more cores. **On that busy host three nodes had a worse p99 in all three pairs.** The host withheld more from the new build here, in the series above, and on separate servers.
+So the short tick probably draws that on itself, by waking more often. The manual's row for three nodes is from the series above, where the reserve of 2 to 3 ms lay below the tick.
 
 | Single runs | 0.6.1, at the same moment on 16 cores | New |
 | --- | --- | --- |
