@@ -66,4 +66,16 @@ A second reading of the tests that lifetimes changed found them as strict. The c
 
 - Lifetimes, snapshots, named writers and sources, on real nodes: six runs with faults and 1.07 million acknowledged changes. They found [two losses of named writers](named-writers.md#two-losses-that-an-independent-test-found), which are fixed and were tried again.
 - Moves, on real nodes: three clean runs with librdkafka and HTTP, and the two wrong answers above.
-- The record of clients' requests under faults showed no skip, repeat, reordering or unannounced loss on 7f94dec2 and a06b939a. Its storms missed time bounds while the machine's load was 60 to 230.
+- The record of clients' requests under faults showed no skip, repeat, reordering or unannounced loss in twelve runs, with 1.1 million acknowledged writes. It caught 21 of 21 planted errors. It left out retention, wrong clocks, full disks and power cuts.
+
+| Run | Commit | Its own verdict |
+| --- | --- | --- |
+| `storm`, `single`, `disks` | 159b8db1, the final code | Held |
+| `restore` | 159b8db1 | **Broken:** one Kafka wait of 1.08 s, at a load of about 100. No control was run. |
+| `loss` | 159b8db1, 7f94dec2 | **Broken:** retried writes survived a forced recovery as the survivor's earlier copies, once each, but with another stamp or sequence than their answers. The manual allows that, and the check was not eased. |
+| A secured `storm` with Kafka, `disks` | a06b939a | Held |
+| `restore` | a06b939a | **Broken:** new groups starved `accept-new`, which is now a known issue. |
+| `single` | 7f94dec2 | Held |
+| Two storms side by side | 7f94dec2 | **Broken:** Kafka waits of 1.4 s and of 108 s, and one write that timed out, at a load of 60 to 230. Not traced. |
+
+Killing a process can tear a journal's last write too. Beside an emptied disk, shards then wait for `cluster recover`.
