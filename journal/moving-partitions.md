@@ -98,5 +98,3 @@ In runs with moves and trims, `CopiedSource`'s last reader now starts at the lat
 - No random run has both a loss and a retired shard, since a run has a disaster only if nothing is trimmed.
 - The checks excuse a gap if the shard has ended by the end of the run, and not only if it had when it lost the write. With no gap excused after a restore,
   seeds 3000 to 3149 of a9128433 passed with moves. That stricter form is not in the code.
-- **`put --doubtful save` of an ended shard's salvage sets keys back** that a successor has written since (16 of 16 on real nodes). `SalvagedKey` calls a change newer only
-  if it follows the recovery. For a shard that has ended, the bound should be its end. The manual says to skip for now.

@@ -38,3 +38,21 @@ A write that was retried across the recovery is in both histories under two ids.
 
 On three real nodes a forced recovery lost 200,000 changes of uneven keys, a ninth of them without a key. Their `put` was killed six times while it saved. The seventh run left each of the 195,643
 wanted changes in the table once and in order, and an eighth saved nothing (1 run).
+
+## The first break, and not the last
+
+`put --doubtful save` set keys back in two cases: after a second recovery, and after a move. Both had one cause. A change counted as newer only if it followed the *last* recovery of any shard with its slots.
+It is newer from the *first* break after the line's log: a later era of that shard, a restore that the log's node had not heard of, or the shard's end. So a shard now keeps the start of every era (`LoggedEras`),
+and a line names the era in which its log ended. The bounds belong to a line and no longer to a key, since one file can have a key in a shard and in its successor. The header has the era too, so a change that
+was salvaged from a later era or from a successor is newer as well.
+
+| Option that lost (none was built) | Why |
+| --- | --- |
+| The lower of the last recovery and the shard's end | It mends the move only. |
+| The first break above the point where the histories parted | With `--all` that point is unknown, and an era that both histories share would pass for the break. |
+
+`salvage --all` could not tell lost lines from expired ones. The shard can: it keeps the ids of its last 4,096 terms through any trim, and a line is in its log if the line's term is, up to that stamp.
+The line also names its table's id, or a put into another table would leave out all that the first one had. `SalvageOrderTest` has all three cases, and each failed before.
+
+**Left.** The lines of a retired shard, or from before terms had ids, cannot be proven shared, and stay doubtful. If the catalog has lost the log's shard or its last recovery, the last break counts as before.
+An era from before an upgrade from 0.6.1 is known only if it was the last.

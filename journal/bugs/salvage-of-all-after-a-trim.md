@@ -15,6 +15,8 @@ A shard is trimmed from its start, so the later lines are not touched by the exp
 **Left.** If the table has none of a shard's lines left, nothing proves where the histories parted, and those lines stay doubtful. The catalog's safe point would be a guess,
 since a refused node may be of a history that the catalog has never heard of. It is a known issue.
 
+That, and the first find below, were [fixed later](../salvaged-ids.md#the-first-break-and-not-the-last).
+
 ## Two more finds of the same test
 
 After two recoveries, a write from between them is doubtful and not newer, so `--doubtful save` sets its key back. The fix needs the start of the first era after the file's own.

@@ -1,7 +1,7 @@
 package braid.catalog;
 
+import java.util.stream.Stream;
 import braid.model.Feed;
-import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.SlotShards;
 import java.util.List;
@@ -14,17 +14,20 @@ public final class RecoveredRanges {
 
     private RecoveredRanges() {}
 
+    /** Returns the ranges of these retired shards, and then those of the map. */
+    public static List<ShardRange> rangesEver(Catalog catalog) {
+        return Stream.concat(catalog.all(KIND, "").stream(), catalog.shardMap().ranges().stream()).toList();
+    }
+
     /** Returns every shard whose recoveries concern a slot. */
     public static SlotShards shardsEver(Catalog catalog) {
-        ShardMap map = catalog.shardMap();
-        List<ShardRange> retired = catalog.all(KIND, "");
+        List<ShardRange> ranges = rangesEver(catalog);
         return (from, to, visitor) -> {
-            for (ShardRange range : retired) {
+            for (ShardRange range : ranges) {
                 if (from < to && range.overlaps(from, to)) {
                     visitor.accept(range.shard(), Math.max(from, range.from()), Math.min(to, range.to()));
                 }
             }
-            map.forEachIn(from, to, visitor);
         };
     }
 

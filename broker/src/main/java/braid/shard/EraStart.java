@@ -5,7 +5,7 @@ import braid.raft.Entry;
 import braid.raft.Eras;
 
 /**
- * Where the last dated {@linkplain Eras era} begins in a shard's log. Replicated state.
+ * Where a dated {@linkplain Eras era} begins in a shard's log. Replicated state.
  *
  * @param stamp of its first entry that starts no term. That follows the clock, and so is above the stamps of a history that
  *     the recovery gave up. A writer that began in the era has had this stamp, or a later one, closed.

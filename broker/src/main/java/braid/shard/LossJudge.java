@@ -455,7 +455,7 @@ public final class LossJudge {
         // The stamps are for the ids of earlier releases, which do not say which recoveries they have counted.
         boolean isFromBefore = catalog.wasRecoveredSince(knownTo(batch, catalog), batch.shard())
                 || followsRecoveredShard(batch, catalog)
-                || batch.since() < shard.eraStart().stamp()
+                || batch.since() < shard.eras().last().stamp()
                 || catalog.wasRestoredAfter(batch.since(), batch.shard());
         return isFromBefore
                 ? new BraidException(

@@ -57,7 +57,8 @@ public final class Shard implements StateMachine {
             ProducerStates.Saved sessions,
             List<Registers.Register> registers,
             LogMarks.@Nullable Saved marks,
-            @Nullable EraStart eraStart) {}
+            @Nullable EraStart eraStart,
+ List<EraStart> earlierEras) {}
 
     /** The next entry, whose changes are in the logs and whose other effects are still to come. Changes after the shard's end are void. */
     private record Prepared(@Nullable Command command, Sequencer sequencer, boolean isVoid) {}
@@ -75,7 +76,7 @@ public final class Shard implements StateMachine {
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
-    private EraStart eraStart = EraStart.NONE;
+    private LoggedEras eras = LoggedEras.NONE;
     private Dates inherited = Dates.NONE;
     private Dates inheritedFrom = Dates.NONE;
     private @Nullable Prepared prepared;
@@ -384,8 +385,8 @@ public final class Shard implements StateMachine {
         return shards.writerRoom;
     }
 
-    EraStart eraStart() {
-        return eraStart;
+    LoggedEras eras() {
+        return eras;
     }
 
     /** Returns what gives this shard's changes their times. */
@@ -553,7 +554,7 @@ public final class Shard implements StateMachine {
             sessions.forgetByCountOnly();
             holdIfUnrecorded();
         }
-        eraStart = eraStart.after(entry);
+        eras = eras.after(entry);
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
     }
@@ -649,9 +650,9 @@ public final class Shard implements StateMachine {
         ProducerStates.Saved savedSessions = sessions.toCheckpoint();
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
-        EraStart savedEraStart = eraStart;
+        LoggedEras savedEras = eras;
         Function<Manifest, Saved> toSave =
-                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEraStart);
+                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEras.last(), savedEras.earlier());
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(
@@ -698,7 +699,7 @@ public final class Shard implements StateMachine {
         span.load(registers);
         marks = new LogMarks(saved.marks);
         inheritDates();
-        eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;
+        eras = saved.eraStart == null ? LoggedEras.NONE : new LoggedEras(saved.earlierEras, saved.eraStart);
         held = lacksRecord();
         closedStamp = checkpoint.stamp();
         checkpointedStamp = checkpoint.stamp();

@@ -210,9 +210,13 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(680)
     public record JudgeNumber(int shard, CheckNumber check) implements ToShard<NumberChecked> {}
 
-    /** Asks for the stamp of the first entry that the log has got since its last forced recovery. */
+    /** Asks where a log's eras begin, and where the term with an id ends. */
     @Tag(1122)
-    public record ReadEraStart(int shard) implements ToShard<Stamped> {}
+    public record ReadEras(int shard, long era, int termId) implements ToShard<EraBounds> {}
+
+    /** The last stamps before the log's last era, before its first era after the given one, and of the term if the log has that. */
+    @Tag(1670)
+    public record EraBounds(long beforeLast, long beforeNext, long termEnd) implements Message {}
 
     @Tag(77)
     public record Epoch(int id) implements Message {}

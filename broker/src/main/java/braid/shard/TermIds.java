@@ -36,6 +36,15 @@ public record TermIds(List<Step> terms, long lastStamp) {
                 .orElse(Stamps.NONE);
     }
 
+    /** Returns the last stamp that this log has of the term with an id, or {@link Stamps#NONE}. */
+    long endOfTerm(int id) {
+        return terms.stream()
+                .filter(term -> term.after() >= Stamps.NONE && term.value() == id)
+                .mapToLong(this::endOf)
+                .findFirst()
+                .orElse(Stamps.NONE);
+    }
+
     private long endOf(Step term) {
         return Math.min(lastStamp, new StepFunction(terms).endOfStepAt(term.after() + 1));
     }

@@ -61,18 +61,26 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     @Tag(44)
     public record FoundRecovery(int recoveries) implements Message {}
 
-    /** Asks, as a user of a feed, what the recoveries and restores have done to a shard since the one with a checksum. */
+    /**
+     * Asks, as a user of a feed, what has become of one term of a log that was given up.
+     *
+     * @param foundingShard whose slots the question is about
+     * @param checksum of the last recovery or restore that the log's node had heard of
+     * @param era in which the log ended
+     */
     @Tag(1120)
-    public record FindRecovered(int feed, int shard, int checksum) implements Request<Recovered> {}
+    public record FindRecovered(int feed, int foundingShard, int checksum, int shard, long era, int termId)
+            implements Request<Recovered> {}
 
     /**
-     * Two stamps in a shard's log.
+     * Stamps in the present history.
      *
-     * @param keptThrough all of those recoveries have kept the log up to here
-     * @param recoveredAt every change above it was written after the shard's last recovery, whatever the clocks showed
+     * @param keptThrough the recoveries and restores since that one have kept all up to here
+     * @param newerAbove every change above it was written after the log was given up or had ended, whatever the clocks showed
+     * @param termEnd up to here the shard's log has that term, if only in history that has expired
      */
     @Tag(1121)
-    public record Recovered(long keptThrough, long recoveredAt) implements Message {}
+    public record Recovered(long keptThrough, long newerAbove, long termEnd) implements Message {}
 
     /** Fails with {@code CURSOR_UNSAFE} if a cursor of a feed is of a lost history. Retention has no say. */
     @Tag(45)

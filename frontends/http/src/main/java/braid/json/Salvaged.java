@@ -14,26 +14,33 @@ import java.util.regex.Pattern;
  * @param termId the random id of the term that saved it
  * @param keptThrough the stamp through which its shard is proven to be the same in both histories
  * @param lastRecovery the checksum of the last recovery that its node had heard of. A later one may keep less.
+ * @param era in which its replica's log ended
+ * @param table the id of its table
  */
 public record Salvaged(
-        int shard, int termId, long stamp, int partition, long sequence, long keptThrough, int lastRecovery) {
+        int shard, int termId, long stamp, int partition, long sequence, long keptThrough, int lastRecovery, long era, int table) {
     static final String FIELD = "salvaged";
 
     /** The header that has the {@link #id} once the change is saved again. */
     static final String HEADER = "braid.salvaged";
 
-    private static final Pattern ID = Pattern.compile("\\d+/-?\\d+/(\\d+)/(\\d+)/(\\d+)");
+    private static final Pattern ID = Pattern.compile("(\\d+)/-?\\d+/(\\d+)/(\\d+)/(\\d+)/(\\d+)");
 
     /** The part of an id that a table also shows of a change which it has never lost. */
     public record Place(long stamp, int partition, long sequence) {}
 
+    /** Where a change first was, and in which era that log ended. */
+    public record Origin(int shard, Place place, long era) {}
+
     /** Returns where a change first was, if this is a header that says so. */
-    public static Optional<Place> placeIn(Header header) {
+    public static Optional<Origin> originIn(Header header) {
         Matcher id = ID.matcher(header.name().equals(HEADER) ? String.valueOf(header.valueText()) : "");
         try {
             return id.matches()
-                    ? Optional.of(new Place(
-                            Long.parseLong(id.group(1)), Integer.parseInt(id.group(2)), Long.parseLong(id.group(3))))
+                    ? Optional.of(new Origin(
+                            Integer.parseInt(id.group(1)),
+                            new Place(Long.parseLong(id.group(2)), Integer.parseInt(id.group(3)), Long.parseLong(id.group(4))),
+                            Long.parseLong(id.group(5))))
                     : Optional.empty();
         } catch (NumberFormatException tooLong) {
             return Optional.empty();
@@ -41,7 +48,7 @@ public record Salvaged(
     }
 
     static Salvaged parse(String text) {
-        String[] parts = Arrays.copyOf(text.split("/", 7), 7);
+        String[] parts = Arrays.copyOf(text.split("/", 9), 9);
         try {
             return new Salvaged(
                     Integer.parseInt(parts[0]),
@@ -49,8 +56,10 @@ public record Salvaged(
                     Long.parseLong(parts[2]),
                     Integer.parseInt(parts[3]),
                     Long.parseLong(parts[4]),
+                    Long.parseLong(parts[6]),
+                    Integer.parseInt(parts[7]),
                     Long.parseLong(parts[5]),
-                    Integer.parseInt(parts[6]));
+                    Integer.parseInt(parts[8]));
         } catch (NumberFormatException other) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -59,13 +68,13 @@ public record Salvaged(
         }
     }
 
-    /** Returns what identifies the change within its table, whichever folder it was salvaged from. */
+    /** Returns the change's {@link Origin}. Its place identifies it within its table, whichever folder it was salvaged from. */
     public String id() {
-        return shard + "/" + termId + "/" + stamp + "/" + partition + "/" + sequence;
+        return shard + "/" + termId + "/" + stamp + "/" + partition + "/" + sequence + "/" + era;
     }
 
     @Override
     public String toString() {
-        return id() + "/" + keptThrough + "/" + lastRecovery;
+        return id() + "/" + keptThrough + "/" + lastRecovery + "/" + table;
     }
 }

@@ -51,7 +51,7 @@ final class ChangeLinesTest {
 
     @Test
     void aRequestWithASalvagedChangeIsRefusedSinceNothingComparesIt() {
-        String line = "{\"key\": \"a\", \"value\": \"b\", \"salvaged\": \"0/7/2/0/1/1/0\"}\n";
+        String line = "{\"key\": \"a\", \"value\": \"b\", \"salvaged\": \"0/7/2/0/1/0/1/0/1\"}\n";
         for (String body : List.of(line, GOOD + line)) {
             assertThatThrownBy(() -> ChangeLines.readAll(Bytes.utf8(body), null, 10))
                     .hasMessageContaining("braid put --file");

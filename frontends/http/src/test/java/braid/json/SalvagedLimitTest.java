@@ -15,7 +15,7 @@ class SalvagedLimitTest {
         String change = "{\"key\": \"a\", \"value\": \"b\", \"headers\": {\"h\": [%s]}"
                 .formatted(String.join(",", Collections.nCopies(MOST_HEADERS, "null")));
 
-        assertThatThrownBy(() -> ChangeParser.parse(change + ", \"salvaged\": \"0/7/1/0/0/0/0\"}", null))
+        assertThatThrownBy(() -> ChangeParser.parse(change + ", \"salvaged\": \"0/7/1/0/0/0/0/0/1\"}", null))
                 .isInstanceOf(BraidException.class)
                 .hasMessageContaining("remove its field \"salvaged\"");
         assertThat(ChangeParser.parse(change + "}", null).decode().headers()).hasSize(MOST_HEADERS);

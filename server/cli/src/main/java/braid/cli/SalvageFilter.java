@@ -1,5 +1,8 @@
 package braid.cli;
 
+import braid.cli.SalvagedKey.Bounds;
+import braid.model.Stamps;
+import java.util.stream.Stream;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -57,9 +60,9 @@ final class SalvageFilter {
     private record Key(int partition, Bytes bytes) {}
 
     /** One shard's log, as one salvage has printed it. The stamps of its lines can be compared. */
-    private record Log(int shard, long keptThrough, int lastRecovery) {}
+    private record Log(int shard, long era, long keptThrough, int lastRecovery) {}
 
-    private record Line(Log log, long stamp, @Nullable SalvagedKey key) {}
+    private record Line(Log log, long stamp, Recovered fate, @Nullable SalvagedKey key) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -80,10 +83,12 @@ final class SalvageFilter {
      */
     private final Map<Log, Long> firstShared = new HashMap<>();
 
+    /** The stamp through which each log is proven to be the table's by the ids of its terms, which outlast retention. */
+    private final Map<Log, Long> sharedThrough = new HashMap<>();
+
     /** The lines that the table has or has had, or that repeat an earlier line. */
     private final BitSet present = new BitSet();
 
-    private long leastKept = Long.MAX_VALUE;
     private boolean hasExpired;
     private @Nullable Cursor readThrough;
     private int nextLine;
@@ -116,19 +121,19 @@ final class SalvageFilter {
 
         Table table = feed.tables().get(0);
         int partition = table.partitionOf(change);
-        Recovered shard = recoveries.computeIfAbsent(
-                new FindRecovered(feed.id(), table.foundingShardOf(partition), salvaged.lastRecovery()),
+        Recovered fate = recoveries.computeIfAbsent(
+                new FindRecovered(feed.id(), table.foundingShardOf(partition), salvaged.lastRecovery(), salvaged.shard(), salvaged.era(), salvaged.termId()),
                 question -> client.await(client.call(question)));
-        long kept = Math.min(salvaged.keptThrough(), shard.keptThrough());
-        leastKept = Math.min(leastKept, kept);
-        SalvagedKey key = null;
-        if (change.hasKey()) {
-            key = keys.computeIfAbsent(
-                    new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey(shard.recoveredAt()));
-            key.onlyKeptThrough(kept);
+        Log log = new Log(salvaged.shard(), salvaged.era(), salvaged.keptThrough(), salvaged.lastRecovery());
+        // No other table ever gets the id of one that has a change in a shard's log.
+        if (salvaged.table() == table.id() && salvaged.stamp() <= fate.termEnd()) {
+            sharedThrough.merge(log, salvaged.stamp(), Math::max);
+            present.set(line);
         }
-        Log log = new Log(salvaged.shard(), salvaged.keptThrough(), salvaged.lastRecovery());
-        lines.add(new Line(log, salvaged.stamp(), key));
+        SalvagedKey key = change.hasKey()
+                ? keys.computeIfAbsent(new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey())
+                : null;
+        lines.add(new Line(log, salvaged.stamp(), fate, key));
     }
 
     /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
@@ -138,7 +143,7 @@ final class SalvageFilter {
         }
         awaitLateWrites();
         try {
-            read(Start.afterStamp(leastKept));
+            read(Start.afterStamp(lines.stream().mapToLong(line -> boundsOf(line).keptThrough()).min().orElseThrow()));
         } catch (BraidException refusal) {
             if (refusal.code() != ErrorCode.CURSOR_EXPIRED) {
                 throw refusal;
@@ -161,7 +166,7 @@ final class SalvageFilter {
                 "--doubtful",
                 hasExpired
                         ? "Retention has removed changes of the table, and it is not known whether the table has had the lines of %s, or newer changes."
-                        : "The table has changes from before its last recovery, or from another salvage, that may be older or newer than the lines of %s.");
+                        : "The table has changes from before the recovery, or from another salvage, that may be older or newer than the lines of %s.");
     }
 
     /** Takes each change again, in order. */
@@ -258,9 +263,9 @@ final class SalvageFilter {
             present.set(line);
         }
         if (key != null && line != null) {
-            key.onLine(line, original != null);
+            key.onLine(line, boundsOf(lines.get(line)), original != null);
         } else if (key != null) {
-            key.onOtherChange(change.stamp(), !ids.isEmpty());
+            key.onOtherChange(change.stamp(), originsIn(change.headers()).findFirst().orElse(null));
         }
     }
 
@@ -272,6 +277,13 @@ final class SalvageFilter {
                 .orElse(null);
     }
 
+    private Bounds boundsOf(Line line) {
+        Log log = line.log();
+        long kept = Math.max(
+                Math.min(log.keptThrough(), line.fate().keptThrough()), sharedThrough.getOrDefault(log, Stamps.NONE));
+        return new Bounds(log.shard(), log.era(), kept, line.fate().newerAbove());
+    }
+
     private boolean hasExpiredFromTheTable(Line line) {
         return line.stamp() < firstShared.getOrDefault(line.log(), Long.MIN_VALUE);
     }
@@ -280,7 +292,7 @@ final class SalvageFilter {
         Line line = lines.get(number);
         boolean hasGap = hasExpired && !firstShared.containsKey(line.log());
         SalvagedKey key = line.key();
-        return key != null ? key.obstacleTo(number, hasGap) : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
+        return key != null ? key.obstacleTo(number, boundsOf(line), hasGap) : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
     }
 
     private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {
@@ -311,10 +323,11 @@ final class SalvageFilter {
     }
 
     private static List<Id> idsIn(List<Header> headers, int checksum) {
-        return headers.stream()
-                .flatMap(header -> Salvaged.placeIn(header).stream())
-                .map(place -> new Id(place, checksum))
-                .toList();
+        return originsIn(headers).map(origin -> new Id(origin.place(), checksum)).toList();
+    }
+
+    private static Stream<Salvaged.Origin> originsIn(List<Header> headers) {
+        return headers.stream().flatMap(header -> Salvaged.originIn(header).stream());
     }
 
     private static int checksum(Bytes key, @Nullable Bytes value) {

@@ -39,8 +39,8 @@ class DoubtfulSalvageTest {
             Path file = Files.write(
                     folder.resolve("orders.jsonl"),
                     List.of(
-                            line.formatted("a", new Salvaged(0, 7, parted + 1, 0, 2, parted, 0)),
-                            line.formatted("b", new Salvaged(0, 7, parted + 1, 0, 3, parted, 0))));
+                            line.formatted("a", new Salvaged(0, 7, parted + 1, 0, 2, parted, 0, 0, 1)),
+                            line.formatted("b", new Salvaged(0, 7, parted + 1, 0, 3, parted, 0, 0, 1))));
 
             shell.run("put", "orders", "--file", file).failedWith(ErrorCode.CONFLICT, "('b')", "--outdated");
             shell.run("put", "orders", "--file", file, "--outdated", "skip")

@@ -254,7 +254,7 @@ class InterruptedSalvageTest {
     }
 
     private static Salvaged originOf(int line) {
-        return new Salvaged(0, 7, 2 + line, 0, 1 + line, 1, 0);
+        return new Salvaged(0, 7, 2 + line, 0, 1 + line, 1, 0, 0, 1);
     }
 
     private void write(String key, String value) {

@@ -173,11 +173,11 @@ class SalvageCommandTest {
             }
 
             shell.run("put", "orders", "--file", folder.resolve("second")).succeeded();
-            for (String outdated : List.of("skip", "save")) {
-                shell.run("put", "orders", "--file", folder.resolve("first"), "--outdated", outdated)
-                        .failedWith(ErrorCode.CONFLICT, "another salvage", "--doubtful");
+            for (String doubtful : List.of("skip", "save")) {
+                shell.run("put", "orders", "--file", folder.resolve("first"), "--doubtful", doubtful)
+                        .failedWith(ErrorCode.CONFLICT, "newer changes", "--outdated");
             }
-            shell.run("put", "orders", "--file", folder.resolve("first"), "--doubtful", "skip")
+            shell.run("put", "orders", "--file", folder.resolve("first"), "--outdated", "skip", "--doubtful", "save")
                     .succeeded();
 
             assertThat(read(cluster)).map(Change::valueText).containsExactly("second");
@@ -226,9 +226,9 @@ class SalvageCommandTest {
             Path file = Files.write(
                     folder.resolve("orders.jsonl"),
                     List.of(
-                            line.formatted("kept", new Salvaged(0, 7, stamp, 0, 1, Stamps.NONE, 0)),
-                            line.formatted("lost", new Salvaged(0, 7, stamp + 1, 0, 2, Stamps.NONE, 0)),
-                            line.formatted("kept", new Salvaged(0, 7, stamp + 2, 0, 3, Stamps.NONE, 0))));
+                            line.formatted("kept", new Salvaged(0, 7, stamp, 0, 1, Stamps.NONE, 0, 0, 1)),
+                            line.formatted("lost", new Salvaged(0, 7, stamp + 1, 0, 2, Stamps.NONE, 0, 0, 1)),
+                            line.formatted("kept", new Salvaged(0, 7, stamp + 2, 0, 3, Stamps.NONE, 0, 0, 1))));
 
             shell.run("put", "orders", "--file", file).succeeded();
 

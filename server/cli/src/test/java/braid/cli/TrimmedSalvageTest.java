@@ -103,7 +103,7 @@ class TrimmedSalvageTest {
 
     private void addLine(String key, String value, long stamp) {
         lines.add("{\"key\": \"%s\", \"value\": \"%s\", \"salvaged\": \"%s\"}"
-                .formatted(key, value, new Salvaged(0, 7, stamp, 0, lines.size() + 1, Stamps.NONE, 0)));
+                .formatted(key, value, new Salvaged(0, 7, stamp, 0, lines.size() + 1, Stamps.NONE, 0, 0, 1)));
     }
 
     private Path file() throws IOException {
