@@ -35,7 +35,7 @@ public final class Inheritance {
     }
 
     private final List<Part> parts =
-            new ArrayList<>(List.of(new InheritedSessions(), new DropNotes(), new InheritedMarks()));
+            new ArrayList<>(List.of(new InheritedSessions(), new DropNotes(), new InheritedMarks(), new LogVersion()));
 
     Inheritance(Shards shards) {
         shards.tell(observer -> {

@@ -23,6 +23,7 @@ import braid.replication.Replica;
 import braid.shard.PendingEntry.Write;
 import braid.wire.ByteReader;
 import braid.wire.MalformedException;
+import braid.wire.NeededVersion;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -286,6 +287,10 @@ final class Proposer {
     }
 
     CompletableFuture<Long> propose(long lowest, Command command) {
+        if (NeededVersion.of(command) > shard.registers().version()) {
+            return Futures.refused(
+                    ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " has yet to adopt the cluster version that this needs.");
+        }
         logShifts();
         return command instanceof Command.Append append ? proposeBatches(append) : proposeEntry(lowest, command);
     }

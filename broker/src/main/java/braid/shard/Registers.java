@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.link.Versions;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -29,6 +30,7 @@ public final class Registers {
 
     private final NavigableMap<String, Register> byKey = new TreeMap<>();
     private final RegisterRoom room = new RegisterRoom();
+    private int version = Versions.FIRST;
 
     Registers(List<Register> saved) {
         saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
@@ -43,6 +45,11 @@ public final class Registers {
         return byKey.tailMap(prefix).values().stream()
                 .takeWhile(register -> register.key.startsWith(prefix))
                 .toList();
+    }
+
+    /** Returns the cluster version that the log has adopted. It changes at one entry on all replicas, so what they must do alike goes by it. */
+    public int version() {
+        return version;
     }
 
     /** Returns why puts cannot be applied within their quotas, or null if they can. */
@@ -87,6 +94,9 @@ public final class Registers {
     private void set(Register register) {
         Register old = register.value == null ? byKey.remove(register.key) : byKey.put(register.key, register);
         room.replace(register.key, old == null ? null : old.value, register.value);
+        if (register.key.startsWith(LogVersion.PREFIX)) {
+            version = LogVersion.highestIn(under(LogVersion.PREFIX));
+        }
     }
 
     int ofProducers() {

@@ -57,6 +57,8 @@ import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.Retentions;
 import braid.protocol.TableProtocol.SetKeeping;
 import braid.protocol.TableProtocol.TableDrop;
+import braid.protocol.UpgradeProtocol.UpgradeCluster;
+import braid.protocol.UpgradeProtocol.Upgraded;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.wire.Message;
 import java.time.Duration;
@@ -306,6 +308,22 @@ public final class Admin {
     public CompletableFuture<Founded> initCluster() {
         return CompletableFuture.supplyAsync(() -> client.loop().random().nextLong(), client.loop())
                 .thenCompose(ticket -> client.call(new InitCluster(ticket)));
+    }
+
+    /**
+     * Raises the cluster to the newest version that any of its nodes speaks, after which none can go back. Fails with
+     * {@code CONFLICT} unless every node is up and speaks that version.
+     */
+    public CompletableFuture<Upgraded> upgradeCluster() {
+        return previewUpgrade()
+                .thenCompose(change -> change.from() == change.to()
+                        ? CompletableFuture.completedFuture(change)
+                        : callIfWanted(new UpgradeCluster(change.to(), false)).thenApply(done -> change));
+    }
+
+    /** Answers or fails as {@link #upgradeCluster} would, and changes nothing. */
+    public CompletableFuture<Upgraded> previewUpgrade() {
+        return client.call(new UpgradeCluster(0, true));
     }
 
     /** Asks every node how it is. Works while the catalog has no majority. */

@@ -303,7 +303,8 @@ final class TokenGuard implements Access {
                             .toList(),
                     status.problems(),
                     status.settings(),
-                    status.moves());
+                    status.moves(),
+ status.version());
         }
         return reply;
     }

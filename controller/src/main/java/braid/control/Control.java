@@ -36,6 +36,7 @@ public final class Control {
     public static final String HELD = ": held";
 
     private final Editor editor;
+    private final Surveyor surveyor;
     private final Health health;
     private final Founders founders;
     private final Founding founding;
@@ -46,7 +47,7 @@ public final class Control {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
         LostFiles lostFiles = new LostFiles(context.host(), shards, catalog);
-        Surveyor surveyor =
+        surveyor =
                 new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, lostFiles::losses);
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
@@ -107,6 +108,10 @@ public final class Control {
     /** Returns the way to change the catalog, also for records of a new {@link braid.catalog.Kind}. */
     public Editor editor() {
         return editor;
+    }
+
+    public Surveyor surveyor() {
+        return surveyor;
     }
 
     public RangeMover mover() {

@@ -80,7 +80,8 @@ final class Health {
                 status.shards(),
                 problems,
                 status.settings(),
-                status.moves());
+                status.moves(),
+ status.version());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

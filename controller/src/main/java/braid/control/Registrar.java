@@ -2,6 +2,7 @@ package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
@@ -12,6 +13,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.link.Versions;
 import braid.metadata.CatalogSync;
 import braid.metadata.ControlProtocol.Join;
 import braid.metadata.Draft;
@@ -173,6 +175,10 @@ final class Registrar {
     private void found(Draft draft, List<Integer> founders) {
         if (catalog.cluster() == 0) {
             draft.put(new Charter(context.loop().random().nextLong(1, Long.MAX_VALUE), 0, false, 0));
+            int newest = context.peers().links().hello().version();
+            if (newest > Versions.FIRST) {
+                draft.put(AdoptedVersion.KIND, newest, new AdoptedVersion(newest));
+            }
             draft.put(Holding.at(Catalog.SHARD, founders));
             draft.put(new Member(Card.of(context.config()), Duty.SERVING, false));
         }

@@ -43,6 +43,12 @@ public final class Census {
         return reports.containsKey(node);
     }
 
+    /** Returns the newest cluster version that a node speaks, or 0 if it is down. */
+    public int versionOf(int node) {
+        Report report = reports.get(node);
+        return report == null ? 0 : report.version();
+    }
+
     public boolean isDiskFull(int node) {
         Report report = reports.get(node);
         return report != null && report.diskFull();

@@ -62,6 +62,10 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(165)
     public record Delta(long cluster, List<Fact> facts, boolean current) implements Message {}
 
+    /** Asks a node to mark its data folder, durably, so that no release without this version starts on it. */
+    @Tag(1782)
+    public record MarkFolder(int version) implements Request<Done> {}
+
     /** Asks a node how it is, and to ask these others. */
     @Tag(166)
     public record Survey(List<Integer> others) implements Request<Reports> {}
@@ -77,6 +81,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
+     * @param version the newest cluster version that it speaks
      */
     public record Report(
             int node,
@@ -91,7 +96,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             boolean onProbation,
             List<Integer> unreached,
             List<Integer> lostTables,
-            Losses losses) {}
+            Losses losses,
+            int version) {}
 
     /**
      * What a node keeps of what the cluster has lost.

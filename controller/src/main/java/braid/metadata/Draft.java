@@ -11,6 +11,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.shard.Registers;
 import braid.wire.Bytes;
+import braid.wire.NeededVersion;
 import braid.wire.Records;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class Draft {
     private final Map<String, Registers.Put> puts = new LinkedHashMap<>();
 
     private boolean followsLoss;
+    private int neededVersion;
 
     Draft() {}
 
@@ -34,6 +36,7 @@ public final class Draft {
     }
 
     public <T> void put(Kind<T> kind, Object name, T record) {
+        neededVersion = Math.max(neededVersion, NeededVersion.of(record));
         set(kind.key(name), Records.encode(kind.type(), record));
     }
 
@@ -79,6 +82,10 @@ public final class Draft {
                 .mapToLong(put -> put.key().length()
                         + requireNonNullElse(put.value(), Bytes.EMPTY).length())
                 .sum();
+    }
+
+    int neededVersion() {
+        return neededVersion;
     }
 
     List<Registers.Put> puts() {

@@ -326,6 +326,11 @@ public final class Editor {
             if (draft.followsLoss()) {
                 lossJobs.forEach(job -> job.accept(draft));
             }
+            if (draft.neededVersion() > shard.registers().version() && catalog.cluster() != 0) {
+                throw new BraidException(
+                        ErrorCode.UNSUPPORTED_VERSION,
+                        "This change needs cluster version " + draft.neededVersion() + ". See 'braid cluster upgrade'.");
+            }
             if (draft.puts().isEmpty()) {
                 return shard.close(Stamps.NONE).thenApply(stamp -> result);
             }

@@ -157,6 +157,7 @@ public final class Surveyor {
                         .flatMap(shard -> LostTables.in(shard, catalog).stream())
                         .distinct()
                         .toList(),
-                losses.get());
+                losses.get(),
+                context.peers().links().hello().version());
     }
 }

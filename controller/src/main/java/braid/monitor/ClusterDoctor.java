@@ -112,9 +112,26 @@ final class ClusterDoctor {
                             + (status.cluster() == 0 ? " If it is new, then run 'braid cluster init'." : ""));
         } else {
             doctor.examineShards();
+            doctor.examineVersions();
             doctor.examineSettings(catalog.get(Schema.DOUBT, "") != null);
         }
         return doctor.findings;
+    }
+
+    private void examineVersions() {
+        List<Integer> newer = status.nodes().stream()
+                .filter(node -> node.version() > status.version())
+                .map(NodeStatus::id)
+                .toList();
+        if (!newer.isEmpty()) {
+            add(
+                    NOTE,
+                    Ailment.UPGRADE_UNFINISHED,
+                    "the cluster",
+                    "It has version %d, and a newer release runs on %s."
+                            .formatted(status.version(), named("node", newer)),
+                    "Once all nodes run the new release, and are to keep it, run 'braid cluster upgrade'.");
+        }
     }
 
     /** Returns the shards that serve and wait for no replica, but have too few, as after a forced recovery. */

@@ -14,6 +14,7 @@ import braid.link.Dispatcher;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.link.TickClock;
+import braid.link.Versions;
 import braid.merge.Locator;
 import braid.merge.Mergers;
 import braid.monitor.Monitor;
@@ -43,6 +44,9 @@ import braid.source.SourceEditor;
 import braid.source.SourceRuns;
 import braid.topic.Deliveries;
 import braid.topic.TopicService;
+import braid.upgrade.ClusterVersion;
+import braid.upgrade.LogUpgrader;
+import braid.upgrade.Upgrader;
 import braid.upkeep.Upkeep;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +67,8 @@ public final class Node {
     private final IsolationCheck reach;
     private final Deliveries deliveries;
 
-    private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
+    private Node(Host host, NodeConfig config, @Nullable Security security, Versions spoken) throws IOException {
+        ClusterVersion version = new ClusterVersion(host, spoken);
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
         CatalogCopy catalog = new CatalogCopy(host, config);
@@ -79,7 +84,7 @@ public final class Node {
                         Forks.standingOf(catalog),
                         catalog.historyName(),
                         catalog.branch().formerName(),
-                        catalog.endedHistories()));
+                        catalog.endedHistories()).withVersions(spoken, version.current()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         TickClock beat = new TickClock(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds = new RoundMeter(host, catalog, links, beat, config);
@@ -124,6 +129,9 @@ public final class Node {
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);
+        version.follow(catalog, shards, links, context.counters());
+        new Upgrader(catalog, peers, control.editor(), control.surveyor(), version).start(dispatcher);
+        new LogUpgrader(loop, shards, control.editor(), version).start();
         access.manageWith(control.editor());
         new SourceEditor(context, control.editor()).start();
         sources = new SourceRuns(context);
@@ -155,7 +163,12 @@ public final class Node {
 
     /** Does the same, and with {@code security} asks clients for tokens. The host's network must then have TLS. */
     public static Node start(Host host, NodeConfig config, @Nullable Security security) throws IOException {
-        return new Node(host, config, security);
+        return start(host, config, security, Versions.OF_THIS_RELEASE);
+    }
+
+    /** Does the same as a release that speaks other versions, so that a simulation can mix releases. */
+    public static Node start(Host host, NodeConfig config, @Nullable Security security, Versions spoken) throws IOException {
+        return new Node(host, config, security, spoken);
     }
 
     public NodeContext context() {

@@ -2,6 +2,7 @@ package braid.placement;
 
 import static java.util.stream.Collectors.joining;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Card;
@@ -144,7 +145,8 @@ public final class Assessment {
                 shards,
                 problems,
                 catalog.settings(),
-                RecentMoves.of(catalog));
+                RecentMoves.of(catalog),
+                AdoptedVersion.in(catalog));
     }
 
     private void assess(int node, Losses losses) {
@@ -201,7 +203,8 @@ public final class Assessment {
                 led.getOrDefault(node, 0),
                 neededBy.getOrDefault(node, current ? List.of() : List.of(Catalog.SHARD)),
                 catalog.ignoredIn(card),
-                census.isDiskHung(node) && !census.isDiskFull(node));
+                census.isDiskHung(node) && !census.isDiskFull(node),
+                census.versionOf(node));
     }
 
     private ShardStatus assess(Holding holding) {

@@ -170,6 +170,10 @@ public final class Link {
         if (closed != null) {
             return CompletableFuture.failedFuture(closed);
         }
+        BraidException tooNew = VersionCheck.refusalToSend(request, remote);
+        if (tooNew != null) {
+            return CompletableFuture.failedFuture(tooNew);
+        }
         CompletableFuture<Message> reply = new CompletableFuture<>();
         lastCall++;
         calls.put(lastCall, new Call(lastCall, reply, links.loop.nowMicros() + timeoutMicros, endsInDoubt));
@@ -324,7 +328,12 @@ public final class Link {
     }
 
     private void send(long call, Message message) {
-        if (closed == null && maySend.test(message)) {
+        BraidException tooNew = VersionCheck.refusalToSend(message, remote);
+        if (tooNew != null && call < 0) {
+            send(call, Failure.of(tooNew));
+        } else if (tooNew != null) {
+            refuse(tooNew);
+        } else if (closed == null && maySend.test(message)) {
             sent++;
             liveness.beforeSend();
             sendPrefaceIfNew();
@@ -357,8 +366,15 @@ public final class Link {
         } else if (call > 0) {
             onRequest(call, message);
         } else if (!(message instanceof Signal) && !links.isUnwanted.test(this, message)) {
-            receiver.accept(message);
+            receiver.accept(inUse(message));
         }
+    }
+
+    private Message inUse(Message message) {
+        if (node() == LinkProtocol.CLIENT) {
+            VersionCheck.requireInUse(message, links);
+        }
+        return message;
     }
 
     private Hello greeted(Message message) {
@@ -406,7 +422,7 @@ public final class Link {
             send(-call, message);
         };
         RequestBoundary.<Message>run(
-                links.loop, () -> links.dispatcher.answer(this, request), reply, no -> reply.accept(Failure.of(no)));
+                links.loop, () -> links.dispatcher.answer(this, inUse(request)), reply, no -> reply.accept(Failure.of(no)));
     }
 
     private static void onReply(@Nullable Call call, Message message) {

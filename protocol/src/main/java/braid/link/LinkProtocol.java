@@ -9,7 +9,9 @@ import java.util.List;
 
 /** The messages of a link itself. Tags 1 to 9. */
 public final class LinkProtocol implements Vocabulary.Protocol {
+    /** The newest cluster version that this release speaks. A release that adds to any format raises it by one. */
     public static final int VERSION = 8;
+    /** It is never above the previous release's {@link #VERSION}, so that the two run side by side. */
     public static final int OLDEST_VERSION = 8;
     /** Stands for the node id of a client. */
     public static final int CLIENT = -1;
@@ -32,6 +34,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param historyId tells histories of one name apart
      * @param folderMark tells the sender's data folder from its others
      * @param founders checksums of the addresses in the sender's {@code cluster.founders}
+     * @param clusterVersion the version that a node knows its cluster to have; 0 from a client
      */
     @Tag(1)
     public record Hello(
@@ -49,7 +52,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             List<String> endedHistories,
             long historyId,
             long folderMark,
-            List<Integer> founders)
+            List<Integer> founders,
+            int clusterVersion)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
             this(
@@ -67,7 +71,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     List.of(),
                     0,
                     0,
-                    List.of());
+                    List.of(),
+                    0);
         }
 
         public static Hello ofNode(
@@ -94,7 +99,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     endedHistories,
                     0,
                     0,
-                    List.of());
+                    List.of(),
+                    0);
         }
 
         /** Returns the greeting of a client that wants only a node of the same history as another. */
@@ -114,7 +120,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     List.of(),
                     guide.historyId,
                     0,
-                    List.of());
+                    List.of(),
+                    0);
         }
 
         public static Hello of(long cluster, int node, String token) {
@@ -149,7 +156,14 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     endedHistories,
                     id,
                     mark,
-                    seeds);
+                    seeds,
+                    clusterVersion);
+        }
+
+        /** Returns the greeting of a node that speaks some versions, in a cluster that uses one of them. */
+        public Hello withVersions(Versions spoken, int inUse) {
+            return new Hello(spoken.newest(), spoken.oldest(), cluster, node, token, incarnation, to, forks, standing, history,
+                    formerHistory, endedHistories, historyId, folderMark, founders, inUse);
         }
 
         /** Returns whether both name the same cluster and history. */

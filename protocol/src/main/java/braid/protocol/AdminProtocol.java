@@ -147,6 +147,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param shards the catalog, as shard -1, and then the others
      * @param problems a sentence for each thing that is not healthy
      * @param settings null until the cluster has adopted them
+     * @param version the cluster version, whose formats all nodes use
      */
     @Tag(131)
     public record ClusterStatus(
@@ -157,7 +158,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<ShardStatus> shards,
             List<String> problems,
             @Nullable ClusterSettings settings,
-            List<MoveStatus> moves)
+            List<MoveStatus> moves,
+            int version)
             implements Message {}
 
     /**
@@ -187,6 +189,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param lost it stayed dead for so long that its replicas are rebuilt elsewhere
      * @param neededBy the shards that would lose their majority if it stopped now. Without the catalog that is unknown, so it is never empty then.
      * @param ignoredSettings the lines of its file that ask for something else than the cluster's settings
+     * @param version the newest cluster version that its release speaks, or 0 if it is down
      */
     public record NodeStatus(
             int id,
@@ -202,7 +205,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             int leads,
             List<Integer> neededBy,
             List<String> ignoredSettings,
-            boolean diskHung) {}
+            boolean diskHung,
+            int version) {}
 
     /**
      * One shard.

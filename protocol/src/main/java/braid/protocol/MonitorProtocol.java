@@ -173,6 +173,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         SHORT_OF_A_COPY,
         NO_RETENTION,
         SETTING_IGNORED,
+        UPGRADE_UNFINISHED,
         GROUP_EXPIRED,
         GROUP_UNSAFE,
         GROUP_NEAR_EXPIRY,

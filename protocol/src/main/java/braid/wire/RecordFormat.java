@@ -1,10 +1,13 @@
 package braid.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A record: its length, then its fields. */
@@ -17,6 +20,9 @@ final class RecordFormat implements Format {
     private final boolean[] nullable;
     private final int lengthWidth;
 
+    /** How many fields have no {@link Since}. While the others are unused, sizes and checksums are those of the earlier release. */
+    private final int alwaysWritten;
+
     RecordFormat(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
         fields = new Field[components.length];
@@ -24,6 +30,7 @@ final class RecordFormat implements Format {
         nullable = new boolean[components.length];
         Class<?>[] types = new Class<?>[components.length];
         boolean large = false;
+        int unmarked = 0;
         try {
             for (int i = 0; i < components.length; i++) {
                 types[i] = components[i].getType();
@@ -31,7 +38,10 @@ final class RecordFormat implements Format {
                 fields[i].setAccessible(true);
                 formats[i] = Formats.of(components[i].getGenericType());
                 nullable[i] = components[i].getAnnotatedType().isAnnotationPresent(Nullable.class);
-                large |= types[i] == Bytes.class || types[i] == List.class || formats[i].lengthWidth() > 1;
+                if (NeededVersion.declaredOn(fields[i]) == 0) {
+                    unmarked = i + 1;
+                    large |= types[i] == Bytes.class || types[i] == List.class || formats[i].lengthWidth() > 1;
+                }
             }
             constructor = type.getDeclaredConstructor(types);
             constructor.setAccessible(true);
@@ -39,6 +49,7 @@ final class RecordFormat implements Format {
             throw new IllegalArgumentException("Cannot encode " + type, e);
         }
         lengthWidth = large ? WIDE_LENGTH_BYTES : 1;
+        alwaysWritten = unmarked;
     }
 
     @Override
@@ -49,20 +60,36 @@ final class RecordFormat implements Format {
     @Override
     public void write(ByteWriter out, Object record) {
         int start = out.beginSized(lengthWidth);
-        try {
-            for (int i = 0; i < fields.length; i++) {
-                Object value = fields[i].get(record);
-                if (nullable[i]) {
-                    out.writeByte(value == null ? 0 : 1);
-                }
-                if (value != null || !nullable[i]) {
-                    formats[i].write(out, value);
-                }
+        int count = fields.length;
+        while (count > alwaysWritten && isAbsent(fields[count - 1], valueOf(fields[count - 1], record))) {
+            count--;
+        }
+        for (int i = 0; i < count; i++) {
+            Object value = valueOf(fields[i], record);
+            if (nullable[i]) {
+                out.writeByte(value == null ? 0 : 1);
             }
+            if (value != null || !nullable[i]) {
+                formats[i].write(out, requireNonNull(value));
+            }
+        }
+        out.endSized(start, lengthWidth);
+    }
+
+    static @Nullable Object valueOf(Field field, Object record) {
+        try {
+            return field.get(record);
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }
-        out.endSized(start, lengthWidth);
+    }
+
+    /** Returns whether a reader would get this value if the field were not written. */
+    static boolean isAbsent(Field field, @Nullable Object value) {
+        return value == null
+                || (!field.getAnnotatedType().isAnnotationPresent(Nullable.class)
+                        && Objects.deepEquals(
+                                value, Formats.of(field.getGenericType()).absent()));
     }
 
     @Override

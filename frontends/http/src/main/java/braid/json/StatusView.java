@@ -19,7 +19,8 @@ public record StatusView(
         List<ShardStatus> shards,
         List<String> problems,
         @Nullable ClusterSettings settings,
-        List<MoveStatus> moves) {
+        List<MoveStatus> moves,
+ int version) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -43,6 +44,7 @@ public record StatusView(
                 status.shards(),
                 status.problems(),
                 status.settings(),
-                status.moves());
+                status.moves(),
+ status.version());
     }
 }

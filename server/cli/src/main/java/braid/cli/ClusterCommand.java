@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
             InitCommand.class,
             StatusCommand.class,
             SetCommand.class,
+            UpgradeCommand.class,
             ClusterCommand.Kill.class,
             ClusterCommand.Start.class,
             ClusterCommand.Add.class,

@@ -71,9 +71,10 @@ final class StatusCommand extends ClientCommand {
                     .append(SetCommand.oneLine(status.settings()))
                     .append('\n');
         }
+        text.append("Version: ").append(status.version()).append('\n');
         text.append('\n')
                 .append(Output.table(
-                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "SAFE TO STOP"),
+                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "VERSION", "REPLICAS", "LEADS", "SAFE TO STOP"),
                         status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
         status.moves().forEach(move -> text.append(ShardCommand.describe(move)).append('\n'));
@@ -100,6 +101,7 @@ final class StatusCommand extends ClientCommand {
                 node.address(),
                 node.zone().isEmpty() ? "-" : node.zone(),
                 state + drain + (node.diskFull() ? ", disk full" : ""),
+                node.up() ? node.version() : "-",
                 node.replicas(),
                 node.leads(),
                 !node.up() ? "-" : node.neededBy().isEmpty() ? "yes" : "no: " + Words.shards(node.neededBy()));

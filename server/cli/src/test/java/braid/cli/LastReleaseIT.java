@@ -29,7 +29,7 @@ final class LastReleaseIT {
     @Test
     void theLastReleaseRefusesTodaysFolderAndChangesNothing() throws IOException, InterruptedException {
         assumeTrue(Tools.has("git") && Files.exists(ROOT.resolve(".git")), "The last release is built from git.");
-        assumeTrue(!StoredFormatsTest.isVersionReleased(), "The last release stores the same records.");
+        assumeTrue(PinnedFormatsTest.isVersionNew(), "The last release stores the same records.");
         String commit =
                 Files.readString(Path.of("src/test/releases/last-commit.txt")).strip();
         assertThat(bash(600, "git -C \"$ROOT\" archive %s | tar -x && ./braid --version".formatted(commit)))

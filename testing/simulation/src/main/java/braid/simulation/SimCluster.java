@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -84,6 +85,7 @@ final class SimCluster {
     final World world;
     final Plan plan;
     final List<SimNode> nodes = new ArrayList<>();
+    Consumer<SimNode> onNodeAdded = node -> {};
     final ClientHistory history = new ClientHistory();
     final Times times = new Times(nodes);
     /** The operator's client, which no fault touches. */
@@ -152,6 +154,7 @@ final class SimCluster {
                         plan.tuning),
                 this::watchCatalog);
         nodes.add(node);
+        onNodeAdded.accept(node);
         node.restart();
         return node;
     }

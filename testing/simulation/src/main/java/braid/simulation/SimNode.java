@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
 import braid.link.Futures;
+import braid.link.Versions;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.node.Node;
@@ -28,6 +29,11 @@ final class SimNode {
     boolean leaving;
     /** Whether it may stop because its folder is of another history than the founders'. */
     boolean mayMeetAnotherHistory;
+
+    /** What the release that it starts with speaks. */
+    Versions release = Versions.OF_THIS_RELEASE;
+    /** If set, it may stop because its release is too old, and then this runs. */
+    @Nullable Runnable whenTooOld;
 
     private final World world;
     private final Consumer<Node> onStarted;
@@ -79,7 +85,7 @@ final class SimNode {
         node = null;
         host.loop().execute(() -> {
             try {
-                node = Node.start(host, config);
+                node = Node.start(host, config, null, release);
                 SimFrontends.open(host, node);
                 onStarted.accept(node);
             } catch (IOException e) {
@@ -217,6 +223,10 @@ final class SimNode {
     }
 
     private void onFailure(Throwable cause) {
+        if (whenTooOld != null && Futures.isRefusal(cause, ErrorCode.UNSUPPORTED_VERSION)) {
+            whenTooOld.run();
+            return;
+        }
         boolean wasRemoved = leaving && cause instanceof BraidException;
         boolean wasParted = mayMeetAnotherHistory && Futures.isRefusal(cause, ErrorCode.WRONG_CLUSTER);
         if (!wasRemoved && !wasParted && !isInjected(cause)) {

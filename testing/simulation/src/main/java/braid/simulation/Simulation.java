@@ -48,6 +48,7 @@ public final class Simulation {
     private final Consumer<String> log;
     private final long initAfterMicros;
     private final SimCluster cluster;
+    private final boolean hasRollout;
     private final List<SimHost> clients = new ArrayList<>();
     private final List<SimReader> readers = new ArrayList<>();
 
@@ -57,6 +58,7 @@ public final class Simulation {
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
         this.initAfterMicros = pick(0, 0, 0, 4_000_000);
         this.cluster = new SimCluster(world, randomPlan(RangeMoves.areIn(seed)), initAfterMicros);
+        this.hasRollout = Rollout.isIn(seed);
     }
 
     /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
@@ -95,6 +97,7 @@ public final class Simulation {
                 ? new ShortLivedTables(cluster, log)
                 : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
+        Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
 
         SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
         Traffic traffic = new Traffic(cluster, tables, clients);
@@ -118,6 +121,10 @@ public final class Simulation {
                 cluster.plan.trims() ? pick(0, 1, 4) : 0,
                 stormMicros,
                 () -> ShortLivedTables.raiseOrReset(cluster, cluster.pick(tables), log));
+        if (rollout != null) {
+            scatter(pick(0, 1, 4), stormMicros, rollout::goBackOnOne);
+            scatter(pick(1, 3, 10), stormMicros, rollout::upgrade);
+        }
         RangeMoves moves = new RangeMoves(cluster, random, log);
         if (cluster.plan.hasMoves()) {
             scatter(pick(2, 6, 15, 30), stormMicros, moves::moveSome);
@@ -216,6 +223,9 @@ public final class Simulation {
             RangeMoves.verify(cluster);
         }
         await("every replica to catch up", cluster::isHealthy, cluster::toString);
+        if (hasRollout) {
+            await("all nodes and logs to have one version", () -> Rollout.isSettled(cluster), cluster::toString);
+        }
         traffic.schedule(1, 1);
         world.runFor(1);
         await("every write to be answered", traffic::isDone, traffic::toString);
