@@ -64,7 +64,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     /** Asks a node to mark its data folder, durably, so that no release without this version starts on it. */
     @Tag(1782)
-    public record MarkFolder(int version) implements Request<Done> {}
+    public record MarkVersion(int version) implements Request<Done> {}
 
     /** Asks a node how it is, and to ask these others. */
     @Tag(166)

@@ -9,7 +9,7 @@ import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
-import braid.metadata.ControlProtocol.MarkFolder;
+import braid.metadata.ControlProtocol.MarkVersion;
 import braid.metadata.ControlProtocol.Report;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -51,7 +51,7 @@ public final class Upgrader {
     public void start(Dispatcher dispatcher) {
         editor.serve(
                 UpgradeCluster.class, request -> surveyor.surveyAll().thenCompose(census -> upgrade(census, request)));
-        dispatcher.serve(MarkFolder.class, (link, mark) -> version.markFolder(mark.version()));
+        dispatcher.serve(MarkVersion.class, (link, mark) -> version.markFolder(mark.version()));
     }
 
     private CompletableFuture<Upgraded> upgrade(Census census, UpgradeCluster request) {
@@ -97,7 +97,7 @@ public final class Upgrader {
     }
 
     private CompletableFuture<Done> markFolder(int node, int to) {
-        return peers.call(node, new MarkFolder(to)).exceptionally(error -> {
+        return peers.call(node, new MarkVersion(to)).exceptionally(error -> {
             throw refusal(
                     "Node %d could not agree: %s Other nodes may have, and then cannot go back. Run the command again."
                             .formatted(node, Futures.cause(error).getMessage()));

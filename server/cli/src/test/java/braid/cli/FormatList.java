@@ -45,7 +45,7 @@ final class FormatList {
 
     /** These only look like formats. */
     private static final String UNRELATED =
-            "(bytes|constant) (ChangePrinter|Configuration|Exposition|Rewriter|Setting)\\..*";
+            "(bytes|constant) (PendingWrites|SourceCheck)\\..*";
 
     private static final String FORMAT_CONSTANT = "(.*_)?(VERSION|FORMAT|MAGIC|MARK|KEY|PREFIX|HEAD)|VERSION_.*|CURRENT";
 

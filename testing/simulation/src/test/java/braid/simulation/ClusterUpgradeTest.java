@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.link.Versions;
-import braid.metadata.ControlProtocol.MarkFolder;
+import braid.metadata.ControlProtocol.MarkVersion;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.MonitorProtocol.Ailment;
@@ -72,7 +72,7 @@ class ClusterUpgradeTest extends Story {
         roll(NEXT);
         SimNode fickle = followerOf(Catalog.SHARD);
         network.intercept((from, to, envelope, wire) -> {
-            if (envelope.message() instanceof MarkFolder && to.equals(fickle.name())) {
+            if (envelope.message() instanceof MarkVersion && to.equals(fickle.name())) {
                 fickle.release = PRESENT;
                 world.schedule(0, fickle::restart);
             } else {
