@@ -289,7 +289,8 @@ final class Proposer {
     CompletableFuture<Long> propose(long lowest, Command command) {
         if (NeededVersion.of(command) > shard.registers().version()) {
             return Futures.refused(
-                    ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " has yet to adopt the cluster version that this needs.");
+                    ErrorCode.UNAVAILABLE,
+                    "Shard " + shard.id() + " has yet to adopt the cluster version that this needs.");
         }
         logShifts();
         return command instanceof Command.Append append ? proposeBatches(append) : proposeEntry(lowest, command);

@@ -304,7 +304,7 @@ final class TokenGuard implements Access {
                     status.problems(),
                     status.settings(),
                     status.moves(),
- status.version());
+                    status.version());
         }
         return reply;
     }

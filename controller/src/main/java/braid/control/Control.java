@@ -47,8 +47,7 @@ public final class Control {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
         LostFiles lostFiles = new LostFiles(context.host(), shards, catalog);
-        surveyor =
-                new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, lostFiles::losses);
+        surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, lostFiles::losses);
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
         CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);

@@ -81,7 +81,7 @@ final class Health {
                 problems,
                 status.settings(),
                 status.moves(),
- status.version());
+                status.version());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

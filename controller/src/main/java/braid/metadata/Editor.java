@@ -329,7 +329,8 @@ public final class Editor {
             if (draft.neededVersion() > shard.registers().version() && catalog.cluster() != 0) {
                 throw new BraidException(
                         ErrorCode.UNSUPPORTED_VERSION,
-                        "This change needs cluster version " + draft.neededVersion() + ". See 'braid cluster upgrade'.");
+                        "This change needs cluster version " + draft.neededVersion()
+                                + ". See 'braid cluster upgrade'.");
             }
             if (draft.puts().isEmpty()) {
                 return shard.close(Stamps.NONE).thenApply(stamp -> result);

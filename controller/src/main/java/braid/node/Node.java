@@ -77,14 +77,15 @@ public final class Node {
                 host.network(),
                 dispatcher,
                 () -> Hello.ofNode(
-                        catalog.clusterOfFolder(),
-                        config.id(),
-                        shards().replicas().incarnation(),
-                        Forks.of(catalog),
-                        Forks.standingOf(catalog),
-                        catalog.historyName(),
-                        catalog.branch().formerName(),
-                        catalog.endedHistories()).withVersions(spoken, version.current()));
+                                catalog.clusterOfFolder(),
+                                config.id(),
+                                shards().replicas().incarnation(),
+                                Forks.of(catalog),
+                                Forks.standingOf(catalog),
+                                catalog.historyName(),
+                                catalog.branch().formerName(),
+                                catalog.endedHistories())
+                        .withVersions(spoken, version.current()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         TickClock beat = new TickClock(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds = new RoundMeter(host, catalog, links, beat, config);
@@ -167,7 +168,8 @@ public final class Node {
     }
 
     /** Does the same as a release that speaks other versions, so that a simulation can mix releases. */
-    public static Node start(Host host, NodeConfig config, @Nullable Security security, Versions spoken) throws IOException {
+    public static Node start(Host host, NodeConfig config, @Nullable Security security, Versions spoken)
+            throws IOException {
         return new Node(host, config, security, spoken);
     }
 

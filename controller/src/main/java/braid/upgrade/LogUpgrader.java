@@ -77,6 +77,7 @@ public final class LogUpgrader {
     }
 
     private boolean isBehind(Shard shard) {
-        return shard.registers().version() < version.current() && shard.replica().isLeader();
+        return shard.registers().version() < version.current()
+                && shard.replica().isLeader();
     }
 }

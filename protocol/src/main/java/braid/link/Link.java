@@ -422,7 +422,10 @@ public final class Link {
             send(-call, message);
         };
         RequestBoundary.<Message>run(
-                links.loop, () -> links.dispatcher.answer(this, inUse(request)), reply, no -> reply.accept(Failure.of(no)));
+                links.loop,
+                () -> links.dispatcher.answer(this, inUse(request)),
+                reply,
+                no -> reply.accept(Failure.of(no)));
     }
 
     private static void onReply(@Nullable Call call, Message message) {

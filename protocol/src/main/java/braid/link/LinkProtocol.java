@@ -162,8 +162,23 @@ public final class LinkProtocol implements Vocabulary.Protocol {
 
         /** Returns the greeting of a node that speaks some versions, in a cluster that uses one of them. */
         public Hello withVersions(Versions spoken, int inUse) {
-            return new Hello(spoken.newest(), spoken.oldest(), cluster, node, token, incarnation, to, forks, standing, history,
-                    formerHistory, endedHistories, historyId, folderMark, founders, inUse);
+            return new Hello(
+                    spoken.newest(),
+                    spoken.oldest(),
+                    cluster,
+                    node,
+                    token,
+                    incarnation,
+                    to,
+                    forks,
+                    standing,
+                    history,
+                    formerHistory,
+                    endedHistories,
+                    historyId,
+                    folderMark,
+                    founders,
+                    inUse);
         }
 
         /** Returns whether both name the same cluster and history. */

@@ -20,7 +20,7 @@ public record StatusView(
         List<String> problems,
         @Nullable ClusterSettings settings,
         List<MoveStatus> moves,
- int version) {
+        int version) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -45,6 +45,6 @@ public record StatusView(
                 status.problems(),
                 status.settings(),
                 status.moves(),
- status.version());
+                status.version());
     }
 }

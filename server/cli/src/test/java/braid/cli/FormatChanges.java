@@ -57,7 +57,8 @@ final class FormatChanges {
         }
         String kind = type.group(1);
         String name = type.group(2);
-        List<String> parts = type.group(3).isEmpty() ? List.of() : List.of(type.group(3).split(", ", -1));
+        List<String> parts =
+                type.group(3).isEmpty() ? List.of() : List.of(type.group(3).split(", ", -1));
         List<String> facts = new ArrayList<>();
         facts.add(name + (kind.equals("enum") ? " if absent: " + parts.get(0).replaceFirst(" .*", "") : " " + kind));
         for (int place = 0; place < parts.size(); place++) {

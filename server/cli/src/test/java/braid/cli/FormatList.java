@@ -44,10 +44,10 @@ final class FormatList {
             "braid\\.(audit|bench|json|local|simulation|testing|host\\.faults|host\\.tls)\\b.*";
 
     /** These only look like formats. */
-    private static final String UNRELATED =
-            "(bytes|constant) (PendingWrites|SourceCheck)\\..*";
+    private static final String UNRELATED = "(bytes|constant) (PendingWrites|SourceCheck)\\..*";
 
-    private static final String FORMAT_CONSTANT = "(.*_)?(VERSION|FORMAT|MAGIC|MARK|KEY|PREFIX|HEAD)|VERSION_.*|CURRENT";
+    private static final String FORMAT_CONSTANT =
+            "(.*_)?(VERSION|FORMAT|MAGIC|MARK|KEY|PREFIX|HEAD)|VERSION_.*|CURRENT";
 
     /** Replicas must apply their logs by the same limits. */
     private static final String REPLICATED_LIMIT =
@@ -166,13 +166,19 @@ final class FormatList {
             return name;
         }
         if (type.isEnum()) {
-            addLine("enum", name, Stream.of(type.getFields())
-                    .filter(Field::isEnumConstant)
-                    .map(constant -> constant.getName() + since(constant)));
+            addLine(
+                    "enum",
+                    name,
+                    Stream.of(type.getFields())
+                            .filter(Field::isEnumConstant)
+                            .map(constant -> constant.getName() + since(constant)));
         } else if (type.isSealed()) {
-            addLine("choice", name, Stream.of(type.getPermittedSubclasses())
-                    .sorted(comparingInt(FormatList::tagOf))
-                    .map(choice -> tagOf(choice) + " " + describe(choice) + since(choice)));
+            addLine(
+                    "choice",
+                    name,
+                    Stream.of(type.getPermittedSubclasses())
+                            .sorted(comparingInt(FormatList::tagOf))
+                            .map(choice -> tagOf(choice) + " " + describe(choice) + since(choice)));
         } else if (type.isRecord()) {
             addLine("record", name, Stream.of(type.getRecordComponents()).map(this::describe));
         }
@@ -185,7 +191,8 @@ final class FormatList {
     }
 
     private void addLine(String kind, String name, Stream<String> parts) {
-        lines.add("%s %s: %s".formatted(kind, name, parts.collect(joining(", "))).strip());
+        lines.add(
+                "%s %s: %s".formatted(kind, name, parts.collect(joining(", "))).strip());
     }
 
     private static int tagOf(Class<?> type) {
@@ -195,7 +202,10 @@ final class FormatList {
     /** An anonymous class goes by what it implements, since its number changes when another is added. */
     private static String nameOf(Class<?> type) {
         if (type.isAnonymousClass() && type.getGenericInterfaces().length > 0) {
-            return type.getGenericInterfaces()[0].getTypeName().replaceAll("\\b[a-z]+\\.", "").replace('$', '.');
+            return type.getGenericInterfaces()[0]
+                    .getTypeName()
+                    .replaceAll("\\b[a-z]+\\.", "")
+                    .replace('$', '.');
         }
         return type.getTypeName().replace(type.getPackageName() + ".", "").replace('$', '.');
     }

@@ -129,8 +129,12 @@ final class PinnedFormatsTest {
 
     private static void requireRunsBeside(Path earlier, Collection<String> present) throws IOException {
         List<String> released = Files.readAllLines(earlier);
-        assertThat(FormatChanges.lost(released, present)).as("changed or gone since %s", earlier).isEmpty();
-        assertThat(FormatChanges.unguarded(released, present)).as("new since %s, without @Since", earlier).isEmpty();
+        assertThat(FormatChanges.lost(released, present))
+                .as("changed or gone since %s", earlier)
+                .isEmpty();
+        assertThat(FormatChanges.unguarded(released, present))
+                .as("new since %s, without @Since", earlier)
+                .isEmpty();
         assertThat(LinkProtocol.OLDEST_VERSION)
                 .as("a release runs beside the previous one")
                 .isLessThanOrEqualTo(Math.max(FormatChanges.versionOf(released), LinkProtocol.VERSION - 1));

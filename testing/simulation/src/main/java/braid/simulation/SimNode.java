@@ -33,7 +33,8 @@ final class SimNode {
     /** What the release that it starts with speaks. */
     Versions release = Versions.OF_THIS_RELEASE;
     /** If set, it may stop because its release is too old, and then this runs. */
-    @Nullable Runnable whenTooOld;
+    @Nullable
+    Runnable whenTooOld;
 
     private final World world;
     private final Consumer<Node> onStarted;
