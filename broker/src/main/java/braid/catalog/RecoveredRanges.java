@@ -1,11 +1,11 @@
 package braid.catalog;
 
-import java.util.stream.Stream;
 import braid.model.Feed;
 import braid.model.ShardRange;
 import braid.model.SlotShards;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Keeps the slots of retired shards that a restore or a forced recovery concerned. Each began an era of Kafka offsets, which lasts. */
 public final class RecoveredRanges {
@@ -16,7 +16,8 @@ public final class RecoveredRanges {
 
     /** Returns the ranges of these retired shards, and then those of the map. */
     public static List<ShardRange> rangesEver(Catalog catalog) {
-        return Stream.concat(catalog.all(KIND, "").stream(), catalog.shardMap().ranges().stream()).toList();
+        return Stream.concat(catalog.all(KIND, "").stream(), catalog.shardMap().ranges().stream())
+                .toList();
     }
 
     /** Returns every shard whose recoveries concern a slot. */

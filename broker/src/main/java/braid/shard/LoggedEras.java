@@ -15,7 +15,8 @@ record LoggedEras(List<EraStart> earlier, EraStart last) {
     LoggedEras after(Entry entry) {
         EraStart next = last.after(entry);
         if (next.era() != last.era() && last.era() != 0) {
-            return new LoggedEras(Stream.concat(earlier.stream(), Stream.of(last)).toList(), next);
+            return new LoggedEras(
+                    Stream.concat(earlier.stream(), Stream.of(last)).toList(), next);
         }
         return next.equals(last) ? this : new LoggedEras(earlier, next);
     }

@@ -14,9 +14,9 @@ import braid.protocol.ReadProtocol.FindRecovered;
 import braid.protocol.ReadProtocol.Recovered;
 import braid.shard.ShardProtocol.EraBounds;
 import braid.shard.ShardProtocol.ReadEras;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -49,7 +49,8 @@ final class RecoveredSpans {
         return catalog.refresh()
                 .thenCompose(fresh -> Futures.all(RecoveredRanges.rangesEver(catalog).stream()
                         .filter(range -> range.overlaps(slots.from(), slots.to()))
-                        .map(range -> erasOf(range.shard(), question, context).thenAccept(eras -> logs.put(range, eras)))
+                        .map(range ->
+                                erasOf(range.shard(), question, context).thenAccept(eras -> logs.put(range, eras)))
                         .toList()))
                 .thenApply(all -> answer(question, logs, catalog));
     }
@@ -80,7 +81,8 @@ final class RecoveredSpans {
             lastBreak = Math.max(lastBreak, Math.max(keptByLast, eras.beforeLast()));
             if (shard == question.shard()) {
                 long restored = leastKept(since.stream().filter(each -> heardOf >= 0 && each.isRestore()), shard);
-                firstBreak = Math.min(Math.min(eras.beforeNext(), restored), log.getKey().until());
+                firstBreak = Math.min(
+                        Math.min(eras.beforeNext(), restored), log.getKey().until());
                 termEnd = eras.termEnd();
             }
         }

@@ -58,7 +58,7 @@ public final class Shard implements StateMachine {
             List<Registers.Register> registers,
             LogMarks.@Nullable Saved marks,
             @Nullable EraStart eraStart,
- List<EraStart> earlierEras) {}
+            List<EraStart> earlierEras) {}
 
     /** The next entry, whose changes are in the logs and whose other effects are still to come. Changes after the shard's end are void. */
     private record Prepared(@Nullable Command command, Sequencer sequencer, boolean isVoid) {}
@@ -651,8 +651,8 @@ public final class Shard implements StateMachine {
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
         LoggedEras savedEras = eras;
-        Function<Manifest, Saved> toSave =
-                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEras.last(), savedEras.earlier());
+        Function<Manifest, Saved> toSave = manifest -> new Saved(
+                manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEras.last(), savedEras.earlier());
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(

@@ -18,7 +18,15 @@ import java.util.regex.Pattern;
  * @param table the id of its table
  */
 public record Salvaged(
-        int shard, int termId, long stamp, int partition, long sequence, long keptThrough, int lastRecovery, long era, int table) {
+        int shard,
+        int termId,
+        long stamp,
+        int partition,
+        long sequence,
+        long keptThrough,
+        int lastRecovery,
+        long era,
+        int table) {
     static final String FIELD = "salvaged";
 
     /** The header that has the {@link #id} once the change is saved again. */
@@ -39,7 +47,10 @@ public record Salvaged(
             return id.matches()
                     ? Optional.of(new Origin(
                             Integer.parseInt(id.group(1)),
-                            new Place(Long.parseLong(id.group(2)), Integer.parseInt(id.group(3)), Long.parseLong(id.group(4))),
+                            new Place(
+                                    Long.parseLong(id.group(2)),
+                                    Integer.parseInt(id.group(3)),
+                                    Long.parseLong(id.group(4))),
                             Long.parseLong(id.group(5))))
                     : Optional.empty();
         } catch (NumberFormatException tooLong) {

@@ -231,7 +231,9 @@ final class SalvageCommand extends BraidCommand {
                 partition,
                 at.sequence(),
                 change.table().keptThrough(),
-                of.lastRecovery(), of.era(), change.table().id());
+                of.lastRecovery(),
+                of.era(),
+                change.table().id());
         try {
             writer.writeExactly(
                     name.startsWith(LostChanges.UNNAMED) ? null : name,

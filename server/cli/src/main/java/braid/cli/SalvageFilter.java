@@ -1,8 +1,6 @@
 package braid.cli;
 
 import braid.cli.SalvagedKey.Bounds;
-import braid.model.Stamps;
-import java.util.stream.Stream;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -18,6 +16,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.Stamps;
 import braid.model.Table;
 import braid.model.Words;
 import braid.protocol.Deadlines;
@@ -40,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,8 @@ final class SalvageFilter {
     /** One shard's log, as one salvage has printed it. The stamps of its lines can be compared. */
     private record Log(int shard, long era, long keptThrough, int lastRecovery) {}
 
-    private record Line(Log log, long stamp, Recovered fate, @Nullable SalvagedKey key) {}
+    private record Line(
+            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -122,7 +123,13 @@ final class SalvageFilter {
         Table table = feed.tables().get(0);
         int partition = table.partitionOf(change);
         Recovered fate = recoveries.computeIfAbsent(
-                new FindRecovered(feed.id(), table.foundingShardOf(partition), salvaged.lastRecovery(), salvaged.shard(), salvaged.era(), salvaged.termId()),
+                new FindRecovered(
+                        feed.id(),
+                        table.foundingShardOf(partition),
+                        salvaged.lastRecovery(),
+                        salvaged.shard(),
+                        salvaged.era(),
+                        salvaged.termId()),
                 question -> client.await(client.call(question)));
         Log log = new Log(salvaged.shard(), salvaged.era(), salvaged.keptThrough(), salvaged.lastRecovery());
         // No other table ever gets the id of one that has a change in a shard's log.
@@ -143,7 +150,10 @@ final class SalvageFilter {
         }
         awaitLateWrites();
         try {
-            read(Start.afterStamp(lines.stream().mapToLong(line -> boundsOf(line).keptThrough()).min().orElseThrow()));
+            read(Start.afterStamp(lines.stream()
+                    .mapToLong(line -> boundsOf(line).keptThrough())
+                    .min()
+                    .orElseThrow()));
         } catch (BraidException refusal) {
             if (refusal.code() != ErrorCode.CURSOR_EXPIRED) {
                 throw refusal;
@@ -265,7 +275,8 @@ final class SalvageFilter {
         if (key != null && line != null) {
             key.onLine(line, boundsOf(lines.get(line)), original != null);
         } else if (key != null) {
-            key.onOtherChange(change.stamp(), originsIn(change.headers()).findFirst().orElse(null));
+            key.onOtherChange(
+                    change.stamp(), originsIn(change.headers()).findFirst().orElse(null));
         }
     }
 
@@ -292,7 +303,9 @@ final class SalvageFilter {
         Line line = lines.get(number);
         boolean hasGap = hasExpired && !firstShared.containsKey(line.log());
         SalvagedKey key = line.key();
-        return key != null ? key.obstacleTo(number, boundsOf(line), hasGap) : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
+        return key != null
+                ? key.obstacleTo(number, boundsOf(line), hasGap)
+                : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
     }
 
     private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {
@@ -323,7 +336,9 @@ final class SalvageFilter {
     }
 
     private static List<Id> idsIn(List<Header> headers, int checksum) {
-        return originsIn(headers).map(origin -> new Id(origin.place(), checksum)).toList();
+        return originsIn(headers)
+                .map(origin -> new Id(origin.place(), checksum))
+                .toList();
     }
 
     private static Stream<Salvaged.Origin> originsIn(List<Header> headers) {
