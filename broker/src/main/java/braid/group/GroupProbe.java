@@ -52,11 +52,6 @@ public final class GroupProbe {
         return lostCheckpoints.mark(measured);
     }
 
-    /** Returns the shards from which a stream has its changes now. */
-    public Set<Integer> shardsOf(Feed feed, int stream) {
-        return lagMeter.shardsOf(feed, stream);
-    }
-
     public static boolean isMarkedLost(StreamStatus stream) {
         return stream.lag().equals(LostCheckpoints.MARK) || isMarkedStopped(stream);
     }

@@ -237,10 +237,6 @@ final class LagMeter {
                 part.shard(), part.partitions(), part.prefixes(), part.after(), part.earliestAt(), cut);
     }
 
-    Set<Integer> shardsOf(Feed feed, int stream) {
-        return stretches.shardsOf(feed, stream, context.catalog().shardMap());
-    }
-
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
     private CompletableFuture<Lag> lagAfterOffset(
             Place place, long owedFromMillis, Feed feed, ShardMap map, Step step) {

@@ -57,11 +57,6 @@ final class Stretches {
         return ahead;
     }
 
-    /** Returns the shards from which a stream has its changes now. */
-    Set<Integer> shardsOf(Feed feed, int stream, ShardMap map) {
-        return sharesOf(feed).of(stream, feed.layout(), map).keySet();
-    }
-
     private StreamShares sharesOf(Feed feed) {
         if (shares == null || !shares.isOf(feed)) {
             shares = new StreamShares(feed);

@@ -34,15 +34,13 @@ final class LagRound {
     /** A stream takes a few KiB while it is measured. */
     private static final int STREAM_BYTES = 4 << 10;
 
-    private record StreamOf(String feed, int stream) {}
-
     private final NodeContext context;
     private final RemoteQueries remoteQueries;
     private final HealthSample sighting;
     private final BatchedCounts counts;
     private final GroupProbe probe;
     private final List<MeasuredGroup> measured = new ArrayList<>();
-    private final Map<StreamOf, Long> keptMillis = new HashMap<>();
+    private final KeptTimes keptTimes;
     private final boolean isAllLed;
     private final long mostAtOnce;
     private int mostStreams = 1;
@@ -52,6 +50,7 @@ final class LagRound {
         this.context = context;
         this.remoteQueries = remoteQueries;
         this.sighting = sighting;
+        this.keptTimes = new KeptTimes(context.catalog(), sighting);
         this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.isAllLed = IntStream.range(0, context.catalog().foundingShards())
@@ -122,19 +121,8 @@ final class LagRound {
     }
 
     private GroupProgress.Stream withExpiry(StreamStatus stream, boolean isLeft) {
-        long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream()), this::keptMillis);
+        long kept = keptTimes.millisOf(stream);
         boolean expired = counts.isExpiry(stream.lag().problem()) || GroupProbe.isMarkedExpired(stream);
         return new GroupProgress.Stream(stream, kept, expired, isLeft);
-    }
-
-    private long keptMillis(StreamOf which) {
-        Feed feed = context.catalog().feed(which.feed);
-        if (feed == null) {
-            return context.catalog().retentionMillis();
-        }
-        PartitionSet tables = feed.allPartitions();
-        return probe.shardsOf(feed, which.stream).stream()
-                .mapToLong(shard -> sighting.keptMillis(shard, tables))
-                .reduce(RetentionRules.shortestMillisOf(context.catalog(), feed), Math::min);
     }
 }

@@ -90,6 +90,8 @@ abstract class SmallHeapFixture {
             assertAllUp();
             assertServesEveryProtocol();
             assertNoInternalErrors();
+        } catch (IOException hungUp) {
+            throw new IOException("The log of node 0 says:\n" + Files.readString(cluster.log(0)), hungUp);
         } finally {
             closeKept();
         }
