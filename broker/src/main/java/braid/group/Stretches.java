@@ -14,7 +14,6 @@ import braid.shard.ShardProtocol.CountMatching;
 import braid.shard.ShardProtocol.Stretch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,25 +2,20 @@ package braid.monitor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.catalog.RetentionRules;
 import braid.group.GroupProbe;
 import braid.group.GroupRouter;
 import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.model.Limits;
-import braid.model.PartitionSet;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.StreamStatus;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
