@@ -51,6 +51,10 @@ Everything that tells clients of a loss assumed that a recovery cuts the *tail* 
 A survivor's doubtful tail is kept only if it is of the term in which the shard ended. An older one may have been retried in a successor.
 No move is planned during a forced recovery, nor after a loss of the catalog until every node has said which shard numbers it has used.
 
+Kafka offsets skip the lost changes, and only the ended shard knows how many they were. A shard that was recovered empty was retired ten minutes later, since nothing was left in it. Its lost changes
+then counted as trimmed, among other shards' kept ones, whose offsets shifted or were refused (`RetiredLossTest`). A shard that was recovered since its move now stays until retention has passed its end
+in every shard. Keeping the gap in the catalog instead would take a count for each partition, since a feed that is made later has offsets too. The price is an empty shard, and its successors, for the longest retention.
+
 ## What the rest does with ended shards
 
 | Mechanism | Decision |

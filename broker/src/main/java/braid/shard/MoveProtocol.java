@@ -79,6 +79,10 @@ public final class MoveProtocol implements Vocabulary.Protocol {
     @Tag(1394)
     public record ReadRemains(int shard) implements ToShard<Remains> {}
 
+    /** Asks any shard whether retention has yet to pass a stamp in a table of which it has changes. */
+    @Tag(1671)
+    public record ReadRemainsThrough(int shard, long stamp) implements ToShard<Remains> {}
+
     @Tag(1395)
     public record Remains(boolean any) implements Message {}
 

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.TableStamps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -84,6 +85,9 @@ public final class MoveSteps {
                 CloseLog.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
         shards.serve(
                 ReadRemains.class, (shard, read) -> shard.close(Stamps.NONE).thenApply(closed -> remainsOf(shard)));
+        shards.serve(
+                MoveProtocol.ReadRemainsThrough.class,
+                (shard, read) -> shard.close(Stamps.NONE).thenApply(closed -> remainsThrough(shard, read.stamp())));
         catalog.onShardsMoved(() ->
                 loop.execute(() -> shards.all().forEach(shard -> shard.watches().pump())));
         loop.every(REPAIR_MICROS, () -> shards.all().forEach(this::repair));
@@ -207,6 +211,11 @@ public final class MoveSteps {
         return new Remains(!shard.span().hasEnded()
                 || shard.logs().retainedTables(PartitionSet.ALL).findAny().isPresent()
                 || shards.hasRemains(shard));
+    }
+
+    private static Remains remainsThrough(Shard shard, long stamp) {
+        TableStamps trims = shard.logs().history().trims();
+        return new Remains(shard.logs().retainedTables(PartitionSet.ALL).anyMatch(table -> trims.of(table) < stamp));
     }
 
     private void repair(Shard shard) {

@@ -1,5 +1,8 @@
 package braid.placement;
 
+import java.util.stream.Stream;
+import braid.shard.MoveProtocol.ReadRemainsThrough;
+import braid.shard.MoveProtocol.Remains;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,7 +23,6 @@ import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.Leaders;
 import braid.replication.Replicas;
-import braid.shard.MoveProtocol;
 import braid.shard.MoveProtocol.ReadRemains;
 import braid.shard.ShardProtocol.FixStart;
 import java.util.ArrayList;
@@ -98,19 +100,45 @@ public final class ShardRetirer {
     }
 
     private CompletableFuture<Void> retireIfEmpty(RangeMove move) {
-        return Futures.all(move.ending().stream()
-                        .map(shard -> leaders.call(new ReadRemains(shard)))
-                        .toList())
-                .thenCompose(remains -> remains.stream().anyMatch(MoveProtocol.Remains::any)
+        int recoveries = catalog.recoveries().size();
+        return hasRemains(move)
+                .thenCompose(any -> any
                         ? completedFuture(null)
                         : fixStarts(move).thenCompose(emptiedAt -> {
                             // A round later, those who began just before this have passed the shards.
                             boolean isSettled = emptiedAt.equals(emptied.put(move.id(), emptiedAt));
                             return isSettled
-                                    ? editor.edit(draft -> retire(draft, move, emptiedAt))
+                                    ? editor.edit(draft -> retire(draft, move, emptiedAt, recoveries))
                                             .thenRun(() -> {})
                                     : completedFuture(null);
                         }));
+    }
+
+    /**
+     * Kafka offsets skip what a shard has lost after its end, and only that shard knows how much it was. So it stays while any
+     * other shard keeps a change from before, whose offset would shift.
+     */
+    private CompletableFuture<Boolean> hasRemains(RangeMove move) {
+        long lostThrough = lostThrough(move);
+        return anyOf(move.ending().stream().map(shard -> leaders.call(new ReadRemains(shard))))
+                .thenCompose(any -> any || lostThrough == Stamps.NONE
+                        ? completedFuture(any)
+                        : anyOf(catalog.shardMap().ranges().stream()
+                                .filter(range -> range.since() < lostThrough)
+                                .map(range -> leaders.call(new ReadRemainsThrough(range.shard(), lostThrough)))));
+    }
+
+    /** Returns the last end of those ending shards that were recovered since the move was decided, or {@link Stamps#NONE}. */
+    private long lostThrough(RangeMove move) {
+        return catalog.shardMap().ranges().stream()
+                .filter(range -> move.ending().contains(range.shard())
+                        && catalog.wasRecoveredSince(move.recoveries(), range.shard()))
+                .mapToLong(ShardRange::until)
+                .reduce(Stamps.NONE, Math::max);
+    }
+
+    private static CompletableFuture<Boolean> anyOf(Stream<CompletableFuture<Remains>> answers) {
+        return Futures.all(answers.toList()).thenApply(all -> all.stream().anyMatch(Remains::any));
     }
 
     /** Returns the stamp from which a reader that begins at the earliest passes over all that the ended shards have had. */
@@ -122,8 +150,8 @@ public final class ShardRetirer {
                 .thenApply(Collections::max);
     }
 
-    private void retire(Draft draft, RangeMove move, long emptiedAt) {
-        if (!move.equals(catalog.get(RangeMove.DONE, move.id())) || !isDue(move)) {
+    private void retire(Draft draft, RangeMove move, long emptiedAt, int recoveries) {
+        if (!move.equals(catalog.get(RangeMove.DONE, move.id())) || !isDue(move) || catalog.recoveries().size() != recoveries) {
             return;
         }
         LOG.info("Retiring {}, of which retention has left nothing", Words.shards(move.ending()));
