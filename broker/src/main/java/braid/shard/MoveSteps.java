@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.model.TableStamps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +16,7 @@ import braid.model.PartitionSet;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.peer.Leaders;
 import braid.protocol.WriteProtocol.CheckSaved;
 import braid.shard.MoveProtocol.BeginShard;

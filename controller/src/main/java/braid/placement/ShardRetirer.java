@@ -1,8 +1,5 @@
 package braid.placement;
 
-import java.util.stream.Stream;
-import braid.shard.MoveProtocol.ReadRemainsThrough;
-import braid.shard.MoveProtocol.Remains;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -24,6 +21,8 @@ import braid.model.Words;
 import braid.peer.Leaders;
 import braid.replication.Replicas;
 import braid.shard.MoveProtocol.ReadRemains;
+import braid.shard.MoveProtocol.ReadRemainsThrough;
+import braid.shard.MoveProtocol.Remains;
 import braid.shard.ShardProtocol.FixStart;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -151,7 +151,9 @@ public final class ShardRetirer {
     }
 
     private void retire(Draft draft, RangeMove move, long emptiedAt, int recoveries) {
-        if (!move.equals(catalog.get(RangeMove.DONE, move.id())) || !isDue(move) || catalog.recoveries().size() != recoveries) {
+        if (!move.equals(catalog.get(RangeMove.DONE, move.id()))
+                || !isDue(move)
+                || catalog.recoveries().size() != recoveries) {
             return;
         }
         LOG.info("Retiring {}, of which retention has left nothing", Words.shards(move.ending()));

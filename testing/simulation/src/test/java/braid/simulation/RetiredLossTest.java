@@ -1,14 +1,14 @@
 package braid.simulation;
 
-import braid.model.View;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove.Successor;
-import braid.model.ShardMap;
-import braid.model.Table;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
+import braid.model.ShardMap;
+import braid.model.Table;
+import braid.model.View;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
@@ -41,7 +41,10 @@ class RetiredLossTest extends Story {
     @Test
     void theShardIsRetiredOnceRetentionHasTakenThoseChanges() {
         loseAnEndedShard();
-        world.await(cluster.operator.admin().previewSettings(Duration.ofSeconds(1), 0L, null).thenCompose(cluster.operator.admin()::changeSettings));
+        world.await(cluster.operator
+                .admin()
+                .previewSettings(Duration.ofSeconds(1), 0L, null)
+                .thenCompose(cluster.operator.admin()::changeSettings));
         pass(STAY_SECONDS);
         await(() -> map().range(2) == null);
     }
