@@ -1,5 +1,6 @@
 package braid.config;
 
+import org.jspecify.annotations.Nullable;
 import braid.model.ClusterSettings;
 import java.time.Duration;
 import java.util.List;
@@ -45,16 +46,39 @@ public record NodeConfig(
      * Whether shards may split, merge and move. Only the catalog's leader looks at it, when a move is to be planned.
      *
      * @param endedStayMicros how long an ended shard stays at least. Only it can tell a writer whether it has saved a batch
+     * @param balancing how the shards follow the load, or null if the cluster keeps their number
      */
-    public record Moves(boolean areOn, long endedStayMicros) {
+    public record Moves(boolean areOn, long endedStayMicros, @Nullable Balancing balancing) {
         /**
-         * The default. With moves, a cluster grows past its founding shards, and a new node takes writes without copying history.
-         * They are off because a move together with a loss of data has had too few random runs, and nothing is moved by load yet.
-         * Turn them on for a cluster that has outgrown its shards. See journal/moving-partitions.md.
+         * The default. With moves, a cluster grows past its founding shards, a new node takes writes without copying history,
+         * and few busy logs take fewer cores. They are off because a move together with a loss of data has had too few random runs.
+         * Turn them on for a cluster that grows, or whose load is uneven. See journal/moving-partitions.md and journal/balancing.md.
          */
         public static final Moves OFF = new Moves(false, 600_000_000);
 
         public static final Moves ON = new Moves(true, OFF.endedStayMicros);
+
+        public Moves(boolean areOn, long endedStayMicros) {
+            this(areOn, endedStayMicros, null);
+        }
+
+        public Moves following(Balancing load) {
+            return new Moves(true, endedStayMicros, load);
+        }
+
+        public boolean followLoad() {
+            return balancing != null;
+        }
+    }
+
+    /**
+     * The scales on which the balancer works. Larger ones let a short simulation with few writes meet all its rules.
+     *
+     * @param speed how many seconds a second counts as
+     * @param weight how many bytes a written byte counts as
+     */
+    public record Balancing(int speed, long weight) {
+        public static final Balancing DEFAULT = new Balancing(1, 1);
     }
 
     /**

@@ -37,6 +37,11 @@ public final class Counters {
         check(byName.put(name, value) == null, "Two counters have one name", name);
     }
 
+    /** Returns 0 for one that has not been added yet. */
+    public long valueOf(String name) {
+        return byName.getOrDefault(name, () -> 0).getAsLong();
+    }
+
     public Tracer tracer() {
         return tracer;
     }

@@ -341,6 +341,7 @@ final class Proposer {
         }
         proposed.remove();
         leading.context.rounds().onCommitted(nowMicros() - proposal.draftedAt);
+        shard.sampler().onSaved(nowMicros() - proposal.draftedAt);
         LeaderTime now = shard.tenure().now();
         LogPoint end = LossJudge.endOf(shard);
         int saved = 0;

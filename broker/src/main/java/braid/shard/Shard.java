@@ -72,6 +72,7 @@ public final class Shard implements StateMachine {
     private final Proposer proposer;
     private final MergerSubscriptions watches;
     private final ShardSpan span;
+    private final WriteSampler sampler;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
@@ -101,6 +102,7 @@ public final class Shard implements StateMachine {
         this.context = shards.context;
         this.replica = replica;
         this.span = new ShardSpan(replica.shard(), context.catalog());
+        this.sampler = new WriteSampler(context);
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.room = new ReplicaRoom(shards, logs);
@@ -132,6 +134,10 @@ public final class Shard implements StateMachine {
 
     public ShardSpan span() {
         return span;
+    }
+
+    public WriteSampler sampler() {
+        return sampler;
     }
 
     public LogMarks marks() {
@@ -448,6 +454,7 @@ public final class Shard implements StateMachine {
             if (block.marks() != null) {
                 block.marks().apply(registers, entry.stamp(), sequencer.sequencesOf(0));
             }
+            sampler.onWritten(block.pieces());
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if (watches.size() > 0) {
                 context.counters().tracer().mark(Point.APPLIED, id(), entry.stamp());

@@ -1,5 +1,7 @@
 package braid.control;
 
+import braid.placement.PartitionRoom;
+import braid.placement.Balancer;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.metadata.CatalogSync;
@@ -82,7 +84,8 @@ public final class Control {
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();
-        new Definitions(context, catalog, editor).start(shards);
+        PartitionRoom room = new PartitionRoom(context);
+        new Definitions(context, catalog, editor, room).start(shards);
         new LayoutChanger(context, catalog, editor).start();
         new StampSync(context).start(editor, shards);
         new Pruner(context, catalog, editor).start();
@@ -95,6 +98,9 @@ public final class Control {
         long stayMicros = context.config().tuning().moves().endedStayMicros();
         new ShardRetirer(context.loop(), context.leaders(), catalog, editor, shards.replicas(), stayMicros).start();
         new ReplicaAssigner(context, catalog, editor, surveyor, mover).start(shards);
+        if (context.config().tuning().moves().followLoad()) {
+            new Balancer(context, catalog, editor, surveyor, mover, room).start(shards);
+        }
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);
         context.counters().add("lost_files", () -> lostFiles.losses().files().size());

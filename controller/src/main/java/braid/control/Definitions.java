@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.placement.PartitionRoom;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -45,9 +46,6 @@ final class Definitions {
     /** Each stream that is opened hashes every prefix for every table. */
     private static final int MAX_PREFIX_PARTITIONS = 16_384;
 
-    /** A shard's checkpoint has a few bytes for each partition ever written, and must fit in one record. */
-    private static final long MAX_PARTITIONS_OF_A_SHARD = 500_000;
-
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
     private static final long MAX_CATALOG_BYTES = 4 << 20;
 
@@ -57,8 +55,10 @@ final class Definitions {
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Ids ids;
+    private final PartitionRoom room;
 
-    Definitions(NodeContext context, CatalogCopy catalog, Editor editor) {
+    Definitions(NodeContext context, CatalogCopy catalog, Editor editor, PartitionRoom room) {
+        this.room = room;
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
@@ -178,7 +178,7 @@ final class Definitions {
                         + " number of streams.");
         require(request.delimiter().isEmpty(), "A table is partitioned by its producers or by a prefix, not by both.");
         int partitions = streamsOf(wanted, Limits.STREAMS);
-        checkRoomForPartitions(partitions);
+        room.require(partitions);
         Table table = Table.createPinned(ids.nextTable(draft), request.name(), partitions, catalog.foundingShards());
         return feedOf(table.id(), table.name(), List.of(table), List.of(), partitions);
     }
@@ -193,7 +193,7 @@ final class Definitions {
                 request.delimiter().length() <= MAX_DELIMITER_CHARS,
                 "The delimiter that ends a key's prefix has at most %d characters.",
                 MAX_DELIMITER_CHARS);
-        checkRoomForPartitions(request.partitions());
+        room.require(request.partitions());
         int streams = streamsOf(request.streams(), request.partitions());
         Table table = Table.create(
                 ids.nextTable(draft),
@@ -203,24 +203,6 @@ final class Definitions {
                 catalog.foundingShards(),
                 streams);
         return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
-    }
-
-    private void checkRoomForPartitions(int added) {
-        long partitions = added
-                + catalog.droppedTables().partitions()
-                + catalog.feeds().stream()
-                        .filter(Feed::isTable)
-                        .mapToLong(feed -> feed.tables().get(0).partitions())
-                        .sum();
-        if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()) {
-            throw new BraidException(
-                    ErrorCode.TOO_LARGE,
-                    "The tables would have %d partitions in all, dropped ones included, and %d shards hold %d. Take fewer, or a cluster with more shards."
-                            .formatted(
-                                    partitions,
-                                    catalog.foundingShards(),
-                                    MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()));
-        }
     }
 
     private Feed newFeed(Draft draft, CreateFeed request) {

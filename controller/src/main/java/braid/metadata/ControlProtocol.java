@@ -1,5 +1,7 @@
 package braid.metadata;
 
+import braid.shard.ShardLoad;
+import braid.metadata.UsageMeter.NodeUsage;
 import braid.catalog.Catalog;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
@@ -14,7 +16,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes say to each other about the catalog. Tags 160 to 179, and 442. */
+/** What nodes say to each other about the catalog. Tags 160 to 179, 442 and 1640. */
 public final class ControlProtocol implements Vocabulary.Protocol {
     /** A request for the catalog's leader. */
     public interface ToCatalog<R extends Message> extends ToShard<R> {
@@ -77,6 +79,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
+     * @param loads those of the open shards that it leads
      */
     public record Report(
             int node,
@@ -91,7 +94,13 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             boolean onProbation,
             List<Integer> unreached,
             List<Integer> lostTables,
-            Losses losses) {}
+            Losses losses,
+            NodeUsage usage,
+            List<ShardLoad> loads) {}
+
+    /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
+    @Tag(1640)
+    public record ReadLoadsNow() implements ToCatalog<Done> {}
 
     /**
      * What a node keeps of what the cluster has lost.

@@ -33,6 +33,7 @@ public final class Surveyor {
     private final LongSupplier historyBytes;
     private final BooleanSupplier onProbation;
     private final Supplier<Losses> losses;
+    private final UsageMeter usage;
 
     public Surveyor(
             NodeContext context,
@@ -47,6 +48,7 @@ public final class Surveyor {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
+        this.usage = new UsageMeter(context.host(), shards::writtenBytesPerSecond, () -> context.counters().valueOf("delivered_bytes_total"));
         context.dispatcher()
                 .serve(
                         Survey.class,
@@ -157,6 +159,11 @@ public final class Surveyor {
                         .flatMap(shard -> LostTables.in(shard, catalog).stream())
                         .distinct()
                         .toList(),
-                losses.get());
+                losses.get(),
+                usage.read(),
+                shards.all().stream()
+                        .filter(shard -> shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
+                        .map(shard -> shard.sampler().read(shard.id()))
+                        .toList());
     }
 }

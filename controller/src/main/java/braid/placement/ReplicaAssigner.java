@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * shard's own leader does the moving, in its {@link braid.control.ReplicaReconciler}.
  *
  * <p>If moves are switched on, it copies history only to restore three copies. The shards that take changes then reach their nodes by a
- * {@link RangeMove}, as the {@link ShardSpread} wants.
+ * {@link RangeMove}, as the {@link Balancer} wants, or where their number is set, the {@link ShardSpread}.
  */
 public final class ReplicaAssigner {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaAssigner.class);
@@ -50,6 +50,9 @@ public final class ReplicaAssigner {
     /** Nodes are usually added together, and make a better replica set if they are planned for together. */
     private static final long GATHER_MICROS = 3_000_000;
 
+    /** For so long the {@link Balancer} may take the open shards off a draining node. What is still there then is copied. */
+    private static final long HEAD_START_MICROS = 10_000_000;
+
     private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes, List<Wanted> moves) {}
 
     private final NodeContext context;
@@ -60,6 +63,8 @@ public final class ReplicaAssigner {
     private final StalledCopies stalls = new StalledCopies();
     private int nodesSeen = Integer.MAX_VALUE;
     private long gatherUntil = Long.MIN_VALUE;
+    private Set<Integer> leftToBalancer = Set.of();
+    private long headStartUntil;
     private long plannedVersion = Stamps.NONE;
     private long planAgainAt = Long.MAX_VALUE;
 
@@ -120,6 +125,7 @@ public final class ReplicaAssigner {
     private CompletableFuture<Boolean> isQuiet() {
         return !stalls.shunned().isEmpty()
                         || mover.hasFailedLately()
+                        || !leftToBalancer().isEmpty()
                         || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
                 : plan(node -> true, shard -> true, Set.of())
@@ -139,9 +145,10 @@ public final class ReplicaAssigner {
                     () -> new Plan(members, holdings, planner.apply(holdings).plan(), List.of()));
         }
         ShardSpread spread = ShardSpread.of(catalog, isFit);
-        boolean mayMove = !mover.isMoving() && !mover.hasFailedLately();
+        boolean followsLoad = context.config().tuning().moves().followLoad();
+        boolean mayMove = !followsLoad && !mover.isMoving() && !mover.hasFailedLately();
         boolean isStill = holdings.stream().noneMatch(Holding::isMoving);
-        Set<Integer> leaving = mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
+        Set<Integer> leaving = followsLoad ? leftToBalancer() : mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
         // These have no history left, but still keep groups and intakes.
         List<Holding> retired = holdings.stream()
                 .filter(holding -> holding.shard() != Catalog.SHARD
@@ -166,6 +173,18 @@ public final class ReplicaAssigner {
             return new Plan(
                     members, holdings, mayEvenOut ? planner.apply(retired).plan() : repairs, moves);
         });
+    }
+
+    private Set<Integer> leftToBalancer() {
+        if (!context.config().tuning().moves().followLoad()) {
+            return Set.of();
+        }
+        Set<Integer> draining = ShardSpread.of(catalog, node -> true).onDrainingNodes();
+        if (!leftToBalancer.containsAll(draining)) {
+            headStartUntil = context.loop().nowMicros() + HEAD_START_MICROS;
+        }
+        leftToBalancer = draining;
+        return context.loop().nowMicros() < headStartUntil ? draining : Set.of();
     }
 
     private CompletableFuture<Done> startMoves(Plan plan) {

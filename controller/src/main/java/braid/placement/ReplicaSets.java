@@ -25,8 +25,13 @@ public final class ReplicaSets {
     private ReplicaSets() {}
 
     public static List<Holding> place(List<Card> nodes, int shards) {
+        return place(nodes, shards, PreferredLeaders.formsBundles(nodes.size()));
+    }
+
+    /** Unless one node of a replica set {@code leadsAll}, each node leads some shards. */
+    static List<Holding> place(List<Card> nodes, int shards, boolean leadsAll) {
         List<Card> order = acrossZones(nodes);
-        if (PreferredLeaders.formsBundles(order.size())) {
+        if (leadsAll && nodes.stream().anyMatch(node -> node.node() < COPIES)) {
             partFounders(order);
         }
         Map<String, Card> zones = new TreeMap<>();
@@ -36,7 +41,7 @@ public final class ReplicaSets {
         for (int at = 0; at < order.size(); at++) {
             int replicaSet = at / COPIES;
             boolean inFullReplicaSet = replicaSet < order.size() / COPIES - 1 || order.size() % COPIES == 0;
-            int leader = inFullReplicaSet && PreferredLeaders.formsBundles(order.size())
+            int leader = inFullReplicaSet && leadsAll
                     ? replicaSet * COPIES + replicaSet % COPIES
                     : at;
             List<Integer> replicas = replicasLedBy(leader, order, zones.values(), followed);

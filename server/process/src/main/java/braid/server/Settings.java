@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.config.NodeConfig.Balancing;
 import braid.config.NodeConfig;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
@@ -18,6 +19,7 @@ public final class Settings {
     private static final List<Setting<?>> DEFINED = new ArrayList<>();
     private static final int MAX_NODES = 10_000;
     private static final int MAX_FOUNDERS = 3;
+    private static final boolean MOVES_BY_DEFAULT = false;
     private static final int MAX_TICK_MILLIS = 200;
     private static final Address DEFAULT_LISTEN = new Address("127.0.0.1", 7400);
 
@@ -117,7 +119,14 @@ public final class Settings {
                                 Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores),
                                 Tuning.DEFAULT.headStartMicros(),
                                 Tuning.DEFAULT.catalogBytesBeforePruning())
-                        .withMoves(file.get(MOVES).orElse(false) ? Moves.ON : Moves.OFF));
+                        .withMoves(movesIn(file)));
+    }
+
+    private static Moves movesIn(Configuration file) {
+        if (!file.get(MOVES).orElse(MOVES_BY_DEFAULT)) {
+            return Moves.OFF;
+        }
+        return file.get(SHARDS).isPresent() ? Moves.ON : Moves.ON.following(Balancing.DEFAULT);
     }
 
     /** Returns how many of a new cluster's nodes are its founders. */

@@ -187,6 +187,12 @@ final class SimNode {
                 name(), IntStream.range(0, count).mapToObj(SimNode::addressOf).toList());
     }
 
+    /** It takes effect at the next start. */
+    void retune(NodeConfig.Tuning tuning) {
+        config = new NodeConfig(config.id(), config.listen(), config.advertise(), config.zone(), config.founders(), config.clusterSize(),
+                config.shards(), config.http(), config.kafka(), config.policy(), tuning);
+    }
+
     private NodeConfig at(String machine, List<String> founders) {
         String address = machine + ":7400";
         return new NodeConfig(

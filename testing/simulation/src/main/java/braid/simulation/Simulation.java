@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.jspecify.annotations.Nullable;
+import braid.config.NodeConfig.Balancing;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Moves;
@@ -56,7 +58,7 @@ public final class Simulation {
         this.random = world.random();
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
         this.initAfterMicros = pick(0, 0, 0, 4_000_000);
-        this.cluster = new SimCluster(world, randomPlan(RangeMoves.areIn(seed)), initAfterMicros);
+        this.cluster = new SimCluster(world, randomPlan(RangeMoves.areIn(seed), Balance.scalesIn(seed)), initAfterMicros);
     }
 
     /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
@@ -211,6 +213,9 @@ public final class Simulation {
     }
 
     private void checkThatAllHeals(Traffic traffic, Feed changes) {
+        if (cluster.plan.tuning().moves().followLoad()) {
+            Balance.awaitRest(cluster);
+        }
         if (cluster.plan.hasMoves()) {
             await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
             RangeMoves.verify(cluster);
@@ -275,7 +280,7 @@ public final class Simulation {
     }
 
     /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
-    private Plan randomPlan(boolean withMoves) {
+    private Plan randomPlan(boolean withMoves, @Nullable Balancing balancing) {
         Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();
         Policy policy = switch (random.nextInt(6)) {
@@ -296,7 +301,7 @@ public final class Simulation {
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
         if (withMoves) {
             boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
-            tuning = tuning.withMoves(retires ? new Moves(true, STAY_MICROS) : Moves.ON);
+            tuning = tuning.withMoves(new Moves(true, retires ? STAY_MICROS : Moves.ON.endedStayMicros(), balancing));
         }
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
