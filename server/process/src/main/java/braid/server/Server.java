@@ -1,5 +1,6 @@
 package braid.server;
 
+import java.io.UncheckedIOException;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -92,6 +93,9 @@ public final class Server implements AutoCloseable {
         try {
             List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
+            if (server.config.tuning().moves().areOn() && server.isNewcomer()) {
+                WarmUp.runQuietly();
+            }
             Node node = server.startNode();
             server.watch(server.host.loop());
             wanted.forEach(frontend -> server.open(frontend, node));
@@ -116,6 +120,15 @@ public final class Server implements AutoCloseable {
         try (host;
                 sourceClients) {
             frontends.forEach(FrontendPort::close);
+        }
+    }
+
+    /** Returns whether the node is about to join a running cluster. One that has crashed may have shards that wait for it. */
+    private boolean isNewcomer() {
+        try {
+            return config.id() >= config.clusterSize() && host.disk().list("catalog").isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
