@@ -64,6 +64,10 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(165)
     public record Delta(long cluster, List<Fact> facts, boolean current) implements Message {}
 
+    /** Asks a node to mark its data folder, durably, so that no release without this version starts on it. */
+    @Tag(1782)
+    public record MarkVersion(int version) implements Request<Done> {}
+
     /** Asks a node how it is, and to ask these others. */
     @Tag(166)
     public record Survey(List<Integer> others) implements Request<Reports> {}
@@ -79,6 +83,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
+     * @param version the newest cluster version that it speaks
      * @param loads those of the open shards that it leads
      */
     public record Report(
@@ -95,11 +100,13 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<Integer> unreached,
             List<Integer> lostTables,
             Losses losses,
+            int version,
             NodeUsage usage,
             List<ShardLoad> loads) {}
 
     /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
-    @Tag(1640)
+                int version) {}
+ag(1640)
     public record ReadLoadsNow() implements ToCatalog<Done> {}
 
     /**

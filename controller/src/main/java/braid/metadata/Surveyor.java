@@ -160,6 +160,7 @@ public final class Surveyor {
                         .distinct()
                         .toList(),
                 losses.get(),
+context.peers().links().hello().version(),
                 usage.read(),
                 shards.all().stream()
                         .filter(shard -> shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
