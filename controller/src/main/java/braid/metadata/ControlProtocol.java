@@ -105,8 +105,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<ShardLoad> loads) {}
 
     /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
-                int version) {}
-ag(1640)
+    @Tag(1640)
     public record ReadLoadsNow() implements ToCatalog<Done> {}
 
     /**
