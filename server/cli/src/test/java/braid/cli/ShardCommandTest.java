@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShardCommandTest {
     @Test
     void anOperatorSplitsMergesAndMovesShards(@TempDir Path folder) {
-        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("cluster.moves", "true"));
+        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("cluster.moves", "true", "cluster.shards", "12"));
         try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
             Shell shell = new Shell(cluster.servers());
             shell.run("table", "create", "orders", "--partitions", "1").succeeded();
