@@ -1,9 +1,9 @@
 package braid.config;
 
-import org.jspecify.annotations.Nullable;
 import braid.model.ClusterSettings;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's settings.
@@ -48,7 +48,8 @@ public record NodeConfig(
      * @param endedStayMicros how long an ended shard stays at least. Only it can tell a writer whether it has saved a batch
      * @param balancing how the shards follow the load, or null if the cluster keeps their number
      */
-    public record Moves(boolean areOn, long endedStayMicros, @Nullable Balancing balancing) {
+    public record Moves(
+            boolean areOn, long endedStayMicros, @Nullable Balancing balancing) {
         /**
          * The default. With moves, a cluster grows past its founding shards, a new node takes writes without copying history,
          * and few busy logs take fewer cores. They are off because a move together with a loss of data has had too few random runs.

@@ -1,14 +1,14 @@
 package braid.shard;
 
-import braid.peer.NodeContext;
-import braid.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.RunIndex;
+import braid.peer.NodeContext;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

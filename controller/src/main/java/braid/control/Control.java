@@ -1,7 +1,5 @@
 package braid.control;
 
-import braid.placement.PartitionRoom;
-import braid.placement.Balancer;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.metadata.CatalogSync;
@@ -9,10 +7,12 @@ import braid.metadata.Editor;
 import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.peer.NodeContext;
+import braid.placement.Balancer;
 import braid.placement.FailureDetector;
 import braid.placement.LeaderHandover;
 import braid.placement.MoveOrders;
 import braid.placement.NodeLifecycle;
+import braid.placement.PartitionRoom;
 import braid.placement.RangeMover;
 import braid.placement.ReplicaAssigner;
 import braid.placement.ShardRetirer;

@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.placement.PartitionRoom;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -22,6 +21,7 @@ import braid.model.Layout;
 import braid.model.Limits;
 import braid.model.Table;
 import braid.peer.NodeContext;
+import braid.placement.PartitionRoom;
 import braid.protocol.AdminProtocol.CreateFeed;
 import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.Created;

@@ -1,16 +1,16 @@
 package braid.metadata;
 
-import braid.shard.ShardLoad;
-import braid.metadata.UsageMeter.NodeUsage;
 import braid.catalog.Catalog;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema.Card;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
+import braid.metadata.UsageMeter.NodeUsage;
 import braid.peer.ToShard;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.replication.ReplicaStatus;
+import braid.shard.ShardLoad;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;

@@ -48,7 +48,10 @@ public final class Surveyor {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
-        this.usage = new UsageMeter(context.host(), shards::writtenBytesPerSecond, () -> context.counters().valueOf("delivered_bytes_total"));
+        this.usage = new UsageMeter(
+                context.host(),
+                shards::writtenBytesPerSecond,
+                () -> context.counters().valueOf("delivered_bytes_total"));
         context.dispatcher()
                 .serve(
                         Survey.class,
@@ -160,10 +163,11 @@ public final class Surveyor {
                         .distinct()
                         .toList(),
                 losses.get(),
-context.peers().links().hello().version(),
+                context.peers().links().hello().version(),
                 usage.read(),
                 shards.all().stream()
-                        .filter(shard -> shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
+                        .filter(shard ->
+                                shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
                         .map(shard -> shard.sampler().read(shard.id()))
                         .toList());
     }

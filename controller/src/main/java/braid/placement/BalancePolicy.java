@@ -120,7 +120,8 @@ final class BalancePolicy {
             plans = new RangePlanner(
                             shards,
                             sites,
-                            LoadCurve.of(ids.stream().map(recent::meanOf).toList()), reading.mostSlots)
+                            LoadCurve.of(ids.stream().map(recent::meanOf).toList()),
+                            reading.mostSlots)
                     .plan(due);
         }
         List<Move> moves = new ArrayList<>();
@@ -142,7 +143,8 @@ final class BalancePolicy {
         Map<Set<Integer>, List<OpenShard>> bySet =
                 shards.stream().collect(Collectors.groupingBy(shard -> Set.copyOf(shard.nodes())));
         List<List<Integer>> orders = new ArrayList<>();
-        long weight = reading.loads.values().stream().mapToLong(ShardLoad::weight).sum();
+        long weight =
+                reading.loads.values().stream().mapToLong(ShardLoad::weight).sum();
         int fewest = (int) Math.ceil(ROOM_TO_CUT * reading.slots() / reading.mostSlots / sets.size());
         boolean hasDoubled = sets.size() >= 2 * bySet.size();
         for (List<Integer> set : sets) {
@@ -187,7 +189,8 @@ final class BalancePolicy {
         if (reading.isNew) {
             return "a new cluster needs only one shard for each replica set";
         }
-        List<List<Integer>> present = reading.shards.stream().map(OpenShard::nodes).toList();
+        List<List<Integer>> present =
+                reading.shards.stream().map(OpenShard::nodes).toList();
         if (plan.keepsSites()) {
             return String.format(Locale.ROOT, "a shard had %.1f times its share of the writes", plan.furthest());
         }
@@ -208,7 +211,8 @@ final class BalancePolicy {
         if (plan.successors().size() < plan.ending().size()) {
             return "the load stayed low";
         }
-        return reading.isQuiet() || reading.shards.stream().anyMatch(shard -> shard.to() - shard.from() > reading.mostSlots)
+        return reading.isQuiet()
+                        || reading.shards.stream().anyMatch(shard -> shard.to() - shard.from() > reading.mostSlots)
                 ? "to make room for more partitions"
                 : "a shard was too busy";
     }

@@ -1,13 +1,5 @@
 package braid.placement;
 
-import braid.link.Futures;
-import braid.model.BraidException;
-import java.util.concurrent.CompletionException;
-import braid.model.Words;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import braid.config.NodeConfig.Balancing;
-import braid.peer.NodeContext;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,6 +7,8 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Member;
+import braid.config.NodeConfig.Balancing;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.ReadLoadsNow;
@@ -22,8 +16,11 @@ import braid.metadata.ControlProtocol.Report;
 import braid.metadata.Editor;
 import braid.metadata.Surveyor;
 import braid.metadata.UsageMeter.NodeUsage;
+import braid.model.BraidException;
 import braid.model.ShardMap;
 import braid.model.Stamps;
+import braid.model.Words;
+import braid.peer.NodeContext;
 import braid.placement.BalancePolicy.Move;
 import braid.placement.BalancePolicy.Reading;
 import braid.placement.RangePlanner.OpenShard;
@@ -33,6 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** On the catalog's leader: reads the nodes' loads, and starts the moves that the {@link BalancePolicy} calls for. */
 public final class Balancer {
@@ -73,7 +73,12 @@ public final class Balancer {
     private String lastRefusal = "";
 
     public Balancer(
-            NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor, RangeMover mover, PartitionRoom room) {
+            NodeContext context,
+            CatalogCopy catalog,
+            Editor editor,
+            Surveyor surveyor,
+            RangeMover mover,
+            PartitionRoom room) {
         this.context = context;
         this.scales = requireNonNull(context.config().tuning().moves().balancing());
         this.catalog = catalog;
@@ -158,7 +163,8 @@ public final class Balancer {
         if (!(Futures.cause(error) instanceof BraidException refusal)) {
             throw new CompletionException(error);
         }
-        String line = "Cannot move %s (%s): %s".formatted(Words.shards(move.ending()), move.reason(), refusal.getMessage());
+        String line =
+                "Cannot move %s (%s): %s".formatted(Words.shards(move.ending()), move.reason(), refusal.getMessage());
         if (!line.equals(lastRefusal)) {
             lastRefusal = line;
             LOG.info(line);
@@ -216,7 +222,9 @@ public final class Balancer {
                 usage,
                 loads,
                 map.ranges().size() - shards.size() < Math.min(MOST_ENDED_SHARDS, ENDED_SHARDS_A_NODE * nodes.size()),
-                hasSeenFounding && map.version() == ShardMap.founding(catalog.foundingShards()).version(),
+                hasSeenFounding
+                        && map.version()
+                                == ShardMap.founding(catalog.foundingShards()).version(),
                 mostSlots);
     }
 

@@ -1,14 +1,14 @@
 package braid.placement;
 
-import java.util.stream.LongStream;
-import braid.catalog.RangeMove;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
 import braid.catalog.Catalog;
+import braid.catalog.RangeMove;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.ShardRange;
 import braid.model.Table;
 import braid.peer.NodeContext;
+import java.util.stream.LongStream;
 
 /** On the catalog's leader: keeps any shard from having too many partitions. Each table lies evenly over all slots. */
 public final class PartitionRoom {
@@ -42,7 +42,8 @@ public final class PartitionRoom {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The tables would have %d partitions in all, dropped ones included, and %d shards hold %d. Take fewer, or a cluster with more shards."
-                            .formatted(partitions, catalog.foundingShards(), MOST_OF_A_SHARD * catalog.foundingShards()));
+                            .formatted(
+                                    partitions, catalog.foundingShards(), MOST_OF_A_SHARD * catalog.foundingShards()));
         }
         if (widestShard() * partitions <= MOST_OF_A_SHARD * slots()) {
             return;
@@ -56,7 +57,9 @@ public final class PartitionRoom {
         wished = Math.max(partitions, wished());
         wishedUntil = context.loop().nowMicros() + WISH_MICROS;
         throw new BraidException(
-                ErrorCode.BUSY, "Shards are being split to make room for so many partitions. That takes all their nodes.", 100);
+                ErrorCode.BUSY,
+                "Shards are being split to make room for so many partitions. That takes all their nodes.",
+                100);
     }
 
     /** Returns the most slots that a new shard may have. */
@@ -68,7 +71,9 @@ public final class PartitionRoom {
     /** Returns the most slots that a shard has which takes changes, or is about to. */
     long widestShard() {
         return LongStream.concat(
-                        catalog.shardMap().ranges().stream().filter(ShardRange::isOpen).mapToLong(range -> range.to() - range.from()),
+                        catalog.shardMap().ranges().stream()
+                                .filter(ShardRange::isOpen)
+                                .mapToLong(range -> range.to() - range.from()),
                         catalog.all(RangeMove.UNDER_WAY, "").stream()
                                 .flatMap(move -> move.successors().stream())
                                 .mapToLong(next -> next.to() - next.from()))

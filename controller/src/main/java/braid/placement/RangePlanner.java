@@ -154,7 +154,10 @@ final class RangePlanner {
 
     private boolean isTooWide(Span span) {
         return shards.get(span.to - 1).to - shards.get(span.from).from
-                > mostSlots * sites.subList(span.from, span.to).stream().mapToLong(List::size).sum();
+                > mostSlots
+                        * sites.subList(span.from, span.to).stream()
+                                .mapToLong(List::size)
+                                .sum();
     }
 
     private static long[] evenCuts(long from, long to, double[] capacities) {

@@ -148,7 +148,8 @@ public final class ReplicaAssigner {
         boolean followsLoad = context.config().tuning().moves().followLoad();
         boolean mayMove = !followsLoad && !mover.isMoving() && !mover.hasFailedLately();
         boolean isStill = holdings.stream().noneMatch(Holding::isMoving);
-        Set<Integer> leaving = followsLoad ? leftToBalancer() : mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
+        Set<Integer> leaving =
+                followsLoad ? leftToBalancer() : mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
         // These have no history left, but still keep groups and intakes.
         List<Holding> retired = holdings.stream()
                 .filter(holding -> holding.shard() != Catalog.SHARD

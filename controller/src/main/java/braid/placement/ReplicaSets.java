@@ -41,9 +41,7 @@ public final class ReplicaSets {
         for (int at = 0; at < order.size(); at++) {
             int replicaSet = at / COPIES;
             boolean inFullReplicaSet = replicaSet < order.size() / COPIES - 1 || order.size() % COPIES == 0;
-            int leader = inFullReplicaSet && leadsAll
-                    ? replicaSet * COPIES + replicaSet % COPIES
-                    : at;
+            int leader = inFullReplicaSet && leadsAll ? replicaSet * COPIES + replicaSet % COPIES : at;
             List<Integer> replicas = replicasLedBy(leader, order, zones.values(), followed);
             int end = (int) ((at + 1L) * shards / order.size());
             while (holdings.size() < end) {

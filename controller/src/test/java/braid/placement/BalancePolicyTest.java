@@ -314,7 +314,8 @@ class BalancePolicyTest {
             Map<Integer, NodeUsage> usage = new HashMap<>();
             nodes.forEach(card -> usage.put(card.node(), new NodeUsage(16, 0, loopPercent, 0, 0)));
             down.forEach(usage::remove);
-            policy.next(new BalancePolicy.Reading(now, nodes, List.copyOf(shards), usage, loads, mayEvenOut, false, mostSlots))
+            policy.next(new BalancePolicy.Reading(
+                            now, nodes, List.copyOf(shards), usage, loads, mayEvenOut, false, mostSlots))
                     .forEach(this::carryOut);
         }
     }

@@ -40,7 +40,8 @@ final class SourceUnderFaultsTest extends SourceFixture {
 
     @Test
     void theCopyEndsEqualAndEachChangeIsSavedOnceAndBeforeTheProgressThatVouchesForIt() throws Exception {
-        start(ClusterPlan.of(3).withSettings(Map.of("testing.fault.switch", "true", "cluster.moves", "true", "cluster.shards", "12")));
+        start(ClusterPlan.of(3)
+                .withSettings(Map.of("testing.fault.switch", "true", "cluster.moves", "true", "cluster.shards", "12")));
         sql("create sequence versions; create table ledger (id serial primary key);"
                 + "create table carts (id int primary key);"
                 + "create table orders (id int primary key, version int, receipt text);"

@@ -1,6 +1,5 @@
 package braid.server;
 
-import java.io.UncheckedIOException;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -18,6 +17,7 @@ import braid.protocol.Use.Resource;
 import braid.shard.Anchor;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,7 +126,8 @@ public final class Server implements AutoCloseable {
     /** Returns whether the node is about to join a running cluster. One that has crashed may have shards that wait for it. */
     private boolean isNewcomer() {
         try {
-            return config.id() >= config.clusterSize() && host.disk().list("catalog").isEmpty();
+            return config.id() >= config.clusterSize()
+                    && host.disk().list("catalog").isEmpty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

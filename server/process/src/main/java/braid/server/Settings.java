@@ -1,7 +1,7 @@
 package braid.server;
 
-import braid.config.NodeConfig.Balancing;
 import braid.config.NodeConfig;
+import braid.config.NodeConfig.Balancing;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;

@@ -39,7 +39,8 @@ final class Balance {
                 () -> {
                     Optional<Catalog> catalog = cluster.leaderOf(Catalog.SHARD)
                             .map(leader -> leader.node().context().catalog());
-                    long present = catalog.map(each -> each.shardMap().version()).orElse(-1L);
+                    long present =
+                            catalog.map(each -> each.shardMap().version()).orElse(-1L);
                     if (present != version[0]) {
                         version[0] = present;
                         since[0] = cluster.world.nowMicros();

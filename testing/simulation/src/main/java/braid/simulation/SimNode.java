@@ -196,8 +196,18 @@ final class SimNode {
 
     /** It takes effect at the next start. */
     void retune(NodeConfig.Tuning tuning) {
-        config = new NodeConfig(config.id(), config.listen(), config.advertise(), config.zone(), config.founders(), config.clusterSize(),
-                config.shards(), config.http(), config.kafka(), config.policy(), tuning);
+        config = new NodeConfig(
+                config.id(),
+                config.listen(),
+                config.advertise(),
+                config.zone(),
+                config.founders(),
+                config.clusterSize(),
+                config.shards(),
+                config.http(),
+                config.kafka(),
+                config.policy(),
+                tuning);
     }
 
     private NodeConfig at(String machine, List<String> founders) {

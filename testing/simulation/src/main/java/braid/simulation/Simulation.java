@@ -1,9 +1,8 @@
 package braid.simulation;
 
-import org.jspecify.annotations.Nullable;
-import braid.config.NodeConfig.Balancing;
 import static braid.model.Invariants.check;
 
+import braid.config.NodeConfig.Balancing;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run. Its seed decides all: the cluster, its sizes, the clients, the faults and the timing of every message. */
 public final class Simulation {
@@ -59,7 +59,8 @@ public final class Simulation {
         this.random = world.random();
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
         this.initAfterMicros = pick(0, 0, 0, 4_000_000);
-        this.cluster = new SimCluster(world, randomPlan(RangeMoves.areIn(seed), Balance.scalesIn(seed)), initAfterMicros);
+        this.cluster =
+                new SimCluster(world, randomPlan(RangeMoves.areIn(seed), Balance.scalesIn(seed)), initAfterMicros);
         this.hasRollout = Rollout.isIn(seed);
     }
 

@@ -1,17 +1,17 @@
 package braid.simulation;
 
-import braid.simulation.SimCluster.Plan;
-import braid.config.NodeConfig.Tuning;
-import braid.config.NodeConfig.Policy;
-import braid.config.NodeConfig.Moves;
-import braid.config.NodeConfig.Balancing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.client.Admin;
+import braid.config.NodeConfig.Balancing;
+import braid.config.NodeConfig.Moves;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.MoveStatus;
+import braid.simulation.SimCluster.Plan;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +82,7 @@ class BalancingTest extends Story {
         assertThat(status().moves())
                 .map(MoveStatus::reason)
                 .filteredOn(reason -> !reason.equals(FIRST_MOVE))
-.containsExactly("a shard had 3.0 times its share of the writes");
+                .containsExactly("a shard had 3.0 times its share of the writes");
     }
 
     @Test
@@ -110,7 +110,8 @@ class BalancingTest extends Story {
         SimReader team = team().open();
 
         cluster.nodes.forEach(node -> node.host.kill());
-        cluster.nodes.forEach(node -> node.retune(plan(3, Tuning.DEFAULT, Balancing.DEFAULT).tuning()));
+        cluster.nodes.forEach(
+                node -> node.retune(plan(3, Tuning.DEFAULT, Balancing.DEFAULT).tuning()));
         cluster.nodes.forEach(SimNode::restart);
         pass(280);
         assertThat(openShards()).hasSize(12);
