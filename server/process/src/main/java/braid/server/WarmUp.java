@@ -126,7 +126,7 @@ public final class WarmUp {
         onLoop(() -> client.openReader(all).thenAccept(reader -> reader.onReady(() -> drain(reader))));
         write(client);
         for (int shards : new int[] {2, 1}) {
-            onLoop(() -> divide(node, shards));
+            onLoop(() -> client.admin().moveShards(node.context().catalog().shardMap().now().shards(), shards, List.of()));
             write(client);
         }
     }
@@ -146,7 +146,7 @@ public final class WarmUp {
                             "",
                             "",
                             NodeConfig.Policy.DEFAULT,
-                            NodeConfig.Tuning.DEFAULT));
+                            NodeConfig.Tuning.DEFAULT.withMoves(NodeConfig.Moves.ON)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -163,20 +163,6 @@ public final class WarmUp {
 
     private static void drain(Reader reader) {
         while (reader.poll() != null) {}
-    }
-
-    private static CompletableFuture<Void> divide(Node node, int shards) {
-        CompletableFuture<Void> moved = new CompletableFuture<>();
-        node.context().catalog().onShardsMoved(() -> moved.complete(null));
-        List<Integer> open = node.context().catalog().shardMap().now().shards();
-        List<Successor> successors = IntStream.range(0, shards)
-                .mapToObj(i -> new Successor(
-                        Table.SLOTS_PER_SHARD * i / shards, Table.SLOTS_PER_SHARD * (i + 1) / shards, List.of(0)))
-                .toList();
-        Control control = node.control();
-        return control.editor()
-                .decide(draft -> control.mover().plan(draft, open, successors, "to warm up"))
-                .thenCompose(planned -> moved);
     }
 
     private <T> T onLoop(Supplier<CompletableFuture<T>> step) {
