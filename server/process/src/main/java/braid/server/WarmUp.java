@@ -1,11 +1,9 @@
 package braid.server;
 
-import braid.catalog.RangeMove.Successor;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.config.NodeConfig;
-import braid.control.Control;
 import braid.host.ComputePool;
 import braid.host.Disk;
 import braid.host.Host;
@@ -13,7 +11,6 @@ import braid.host.Loop;
 import braid.host.Network;
 import braid.host.Worker;
 import braid.host.real.RealHost;
-import braid.model.Table;
 import braid.node.Node;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -126,7 +123,8 @@ public final class WarmUp {
         onLoop(() -> client.openReader(all).thenAccept(reader -> reader.onReady(() -> drain(reader))));
         write(client);
         for (int shards : new int[] {2, 1}) {
-            onLoop(() -> client.admin().moveShards(node.context().catalog().shardMap().now().shards(), shards, List.of()));
+            onLoop(() -> client.admin()
+                    .moveShards(node.context().catalog().shardMap().now().shards(), shards, List.of()));
             write(client);
         }
     }
