@@ -33,6 +33,7 @@ public final class Surveyor {
     private final LongSupplier historyBytes;
     private final BooleanSupplier onProbation;
     private final Supplier<Losses> losses;
+    private final UsageMeter usage;
 
     public Surveyor(
             NodeContext context,
@@ -47,6 +48,10 @@ public final class Surveyor {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
+        this.usage = new UsageMeter(
+                context.host(),
+                shards::writtenBytesPerSecond,
+                () -> context.counters().valueOf("delivered_bytes_total"));
         context.dispatcher()
                 .serve(
                         Survey.class,
@@ -158,6 +163,12 @@ public final class Surveyor {
                         .distinct()
                         .toList(),
                 losses.get(),
-                context.peers().links().hello().version());
+                context.peers().links().hello().version(),
+                usage.read(),
+                shards.all().stream()
+                        .filter(shard ->
+                                shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
+                        .map(shard -> shard.sampler().read(shard.id()))
+                        .toList());
     }
 }
