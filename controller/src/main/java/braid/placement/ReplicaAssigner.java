@@ -150,11 +150,11 @@ public final class ReplicaAssigner {
         boolean isStill = holdings.stream().noneMatch(Holding::isMoving);
         Set<Integer> leaving =
                 followsLoad ? leftToBalancer() : mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
-        // These have no history left, but still keep groups and intakes.
-        List<Holding> retired = holdings.stream()
+        // These take no changes, but keep groups and intakes. Where shards are spread by count, their history stays put.
+        List<Holding> homes = holdings.stream()
                 .filter(holding -> holding.shard() != Catalog.SHARD
                         && holding.shard() < catalog.foundingShards()
-                        && catalog.shardMap().range(holding.shard()) == null)
+                        && (followsLoad ? !catalog.shardMap().isOpen(holding.shard()) : catalog.shardMap().range(holding.shard()) == null))
                 .toList();
         return worker.submit(() -> {
             List<Holding> repairs = new PlacementPlanner(
@@ -172,7 +172,7 @@ public final class ReplicaAssigner {
                             .filter(wanted -> isLed.test(wanted.id()) && (mayEvenOut || leaving.contains(wanted.id())))
                             .toList();
             return new Plan(
-                    members, holdings, mayEvenOut ? planner.apply(retired).plan() : repairs, moves);
+                    members, holdings, mayEvenOut ? planner.apply(homes).plan() : repairs, moves);
         });
     }
 

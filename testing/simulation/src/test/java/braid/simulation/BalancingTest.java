@@ -160,6 +160,15 @@ class BalancingTest extends Story {
         assertThat(readToEnd(reader()).changes).hasSize(200);
     }
 
+    @Test
+    void groupsAndIntakesSpreadOverTheNewNodes() {
+        int nodes = 36;
+        startFollowingLoad(3);
+        IntStream.range(3, nodes).forEach(i -> cluster.addNode());
+
+        await(() -> IntStream.range(0, 12).map(shard -> catalog().replicasOf(shard).get(0)).distinct().count() == 12);
+    }
+
     private static Plan plan(int nodes, Tuning tuning, Balancing scales) {
         return new Plan(nodes, 0, Policy.DEFAULT, tuning.withMoves(Moves.ON.following(scales)));
     }

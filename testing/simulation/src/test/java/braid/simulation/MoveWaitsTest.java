@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.config.NodeConfig.Balancing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig.Moves;
@@ -35,6 +36,23 @@ class MoveWaitsTest extends Story {
         var merge = cluster.operator.admin().moveShards(openShards(), 3, List.of());
         assertQuicklyAt(3);
         assertThat(merge).isCompleted();
+    }
+
+    @Test
+    void withALongTickAMoveAddsAtMostOneTickToAnyWait() {
+        Tuning usual = Tuning.DEFAULT;
+        Tuning tuning = new Tuning(20_000, usual.windowBytes(), usual.windowsPerFile(), usual.pageBytes(), usual.ringBytes(),
+                usual.historyBytesPerSecond(), usual.readersTogether(), usual.headStartMicros(), usual.catalogBytesBeforePruning());
+        start(new SimCluster.Plan(6, 0, Policy.DEFAULT, tuning.withMoves(Moves.ON.following(Balancing.DEFAULT))), 3000, 16);
+        stopwatch = new Stopwatch(this, 4, 2);
+        pass(3);
+        Duration before = stopwatch.longestWaitIn(Duration.ofSeconds(3));
+
+        IntStream.range(6, 12).forEach(node -> cluster.addNode());
+        Duration during = stopwatch.longestWaitIn(Duration.ofSeconds(6));
+
+        assertThat(openShards()).hasSize(4);
+        assertThat(during).isLessThanOrEqualTo(before.plusMillis(20));
     }
 
     private void drain(int from, int to) {
