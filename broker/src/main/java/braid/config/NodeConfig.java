@@ -73,13 +73,14 @@ public record NodeConfig(
     }
 
     /**
-     * The scales on which the balancer works. Larger ones let a short simulation with few writes meet all its rules.
+     * The scales on which the balancer works. Other ones let a short simulation with few writes meet all its rules.
      *
      * @param speed how many seconds a second counts as
      * @param weight how many bytes a written byte counts as
+     * @param endedShardsANode how many may be kept before only the moves are made that cannot wait. Each costs a log until its history has expired.
      */
-    public record Balancing(int speed, long weight) {
-        public static final Balancing DEFAULT = new Balancing(1, 1);
+    public record Balancing(int speed, long weight, int endedShardsANode) {
+        public static final Balancing DEFAULT = new Balancing(1, 1, 64);
     }
 
     /**

@@ -45,9 +45,7 @@ public final class Balancer {
     /** Nodes are usually added or drained together, and one move for all is better than one for each. */
     private static final long GATHER_MICROS = 2_000_000;
 
-    /** An ended shard costs a log and a few records in the catalog until its history has expired. */
-    private static final int ENDED_SHARDS_A_NODE = 64;
-
+    /** Each has a few records in the catalog. */
     private static final int MOST_ENDED_SHARDS = 4096;
 
     /** So long an operator's move stands, unless the nodes or the partitions change. */
@@ -221,7 +219,7 @@ public final class Balancer {
                 shards,
                 usage,
                 loads,
-                map.ranges().size() - shards.size() < Math.min(MOST_ENDED_SHARDS, ENDED_SHARDS_A_NODE * nodes.size()),
+                map.ranges().size() - shards.size() < Math.min(MOST_ENDED_SHARDS, scales.endedShardsANode() * nodes.size()),
                 hasSeenFounding
                         && map.version()
                                 == ShardMap.founding(catalog.foundingShards()).version(),

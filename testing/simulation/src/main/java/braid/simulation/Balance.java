@@ -18,6 +18,7 @@ final class Balance {
     /** A lull of five minutes then takes 6 s. */
     private static final int SPEED = 50;
 
+    private static final int ENDED_SHARDS_A_NODE = 10;
     private static final long REST_MICROS = 2_000_000;
 
     private Balance() {}
@@ -25,12 +26,13 @@ final class Balance {
     /** Returns null for a run without balancing. The weights make a run's writes anything from light to heavy. */
     static @Nullable Balancing scalesIn(long seed) {
         SplittableRandom random = new SplittableRandom(seed * 31);
-        Balancing scales = new Balancing(SPEED, 1L << random.nextInt(6, 15));
+        Balancing scales = new Balancing(SPEED, 1L << random.nextInt(6, 15), ENDED_SHARDS_A_NODE);
         String forced = System.getProperty(PROPERTY);
         return (forced != null ? Boolean.parseBoolean(forced) : random.nextBoolean()) ? scales : null;
     }
 
-    /** Once the writes have ended, each replica set must get one shard and each serving node a set, and then nothing may move. */
+    /** Once the writes have ended, each serving node must get a shard, and then nothing may move. While there is room for
+     * ended shards, each replica set must be left with one. */
     static void awaitRest(SimCluster cluster) {
         long[] version = {0};
         long[] since = {0};
@@ -46,16 +48,18 @@ final class Balance {
                         since[0] = cluster.world.nowMicros();
                     }
                     return cluster.world.nowMicros() - since[0] >= REST_MICROS
-                            && catalog.filter(Balance::hasOneShardForEachSet).isPresent();
+                            && catalog.filter(Balance::isInForm).isPresent();
                 },
                 cluster::toString);
     }
 
-    private static boolean hasOneShardForEachSet(Catalog catalog) {
+    private static boolean isInForm(Catalog catalog) {
         List<Set<Integer>> sets = catalog.shardMap().now().shards().stream()
                 .map(shard -> Set.copyOf(catalog.replicasOf(shard)))
                 .toList();
-        return Set.copyOf(sets).size() == sets.size()
+        long ended = catalog.shardMap().ranges().size() - sets.size();
+        long serving = catalog.members().stream().filter(Member::takesReplicas).count();
+        return (Set.copyOf(sets).size() == sets.size() || ended >= ENDED_SHARDS_A_NODE * serving)
                 && sets.stream()
                         .flatMap(Set::stream)
                         .collect(Collectors.toSet())

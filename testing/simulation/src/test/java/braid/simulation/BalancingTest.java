@@ -87,7 +87,7 @@ class BalancingTest extends Story {
 
     @Test
     void aHeavyShardSplitsWithinASecondAndMergesAfterTheSpike() {
-        start(plan(3, Tuning.DEFAULT, new Balancing(1, 2_000)), 3000, 4);
+        start(plan(3, Tuning.DEFAULT, new Balancing(1, 2_000, 64)), 3000, 4);
         awaitShards(1);
         SimReader team = team().open();
         pass(10);
