@@ -14,7 +14,7 @@ else:
     c.table('sales', streams=6)
 latest = int(time.time() * 1000)
 kafka.send(kafka.producer(c), 'sales', [{'key': f'store{n % 60}', 'value': 'v', 'timestamp': latest - (SALES - n) * 500} for n in range(SALES)])
-java('Shop.java', c.kafka(), 'windows', 'state', classpath=jars('kafka'))
+java('Shop.java', c.kafka(), 'state', classpath=jars('kafka'))
 offsets, everywhere = kafka.consumer(c, group_id='shop'), [kafka.TopicPartition('sales', number) for number in kafka.partitions(c, 'sales')]
 need('the program to count all', lambda: sum(max(0, each.offset) for each in offsets.committed(everywhere, 30)) == SALES, 150)
 counted = sum({change['key']: int(change['value']) for change in c.read_all('results')}.values())

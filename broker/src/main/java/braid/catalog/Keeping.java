@@ -1,5 +1,9 @@
 package braid.catalog;
 
+import java.util.stream.Collectors;
+import braid.model.CompactionRules;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -11,14 +15,15 @@ import java.util.List;
  * @param changed of the last request
  * @param discarded of the last that gave the values up. Only that deletes them: a catalog that has lost this record does not
  * @param accepted of the last that took the values for the whole table, though changes had been trimmed before they were kept
+ * @param compaction set if its Kafka topic is compacted
  */
-public record Keeping(int table, boolean latest, long changed, long discarded, long accepted) {
+public record Keeping(int table, boolean latest, long changed, long discarded, long accepted, @Nullable CompactionRules compaction) {
     /** By table id. A table that has never kept its latest values has none. */
     public static final Kind<Keeping> KIND = new Kind<>("keep/", Keeping.class);
 
     public static Keeping of(Catalog catalog, int table) {
         Keeping recorded = catalog.get(KIND, table);
-        return recorded == null ? new Keeping(table, false, 0, 0, 0) : recorded;
+        return recorded == null ? new Keeping(table, false, 0, 0, 0, null) : recorded;
     }
 
     /** Returns the ids of the tables that keep their latest values. */
@@ -29,7 +34,17 @@ public record Keeping(int table, boolean latest, long changed, long discarded, l
                 .toList();
     }
 
-    /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
+    /** Returns whether Kafka's consumers of a feed read latest values where its history is gone. */
+    public static boolean isCompacted(Catalog catalog, Feed feed) {
+        return feed.isTable() && of(catalog, feed.id()).compaction != null;
+    }
+
+    /** Returns the ids of the tables whose topics are compacted. */
+public static Set<Integer> compactedIn(Catalog catalog) {
+return catalog.all(KIND, "").stream().filter(each -> each.compaction != null).map(Keeping::table).collect(Collectors.toUnmodifiableSet());
+}
+
+/** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
     public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {
         return reason.code() != ErrorCode.CURSOR_EXPIRED
                         || !feed.tables().stream().allMatch(table -> of(catalog, table.id()).latest)

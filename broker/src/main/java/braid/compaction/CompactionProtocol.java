@@ -14,7 +14,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519. */
+/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519, and 1755 to 1758. */
 public final class CompactionProtocol implements Vocabulary.Protocol {
     /** Has a shard keep what a snapshot of some tables needs that starts about now, and no lower than a stamp from another shard. */
     @Tag(1483)
@@ -77,21 +77,44 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * Asks an ended shard for the next rows that a successor inherits.
      *
      * @param discarded the {@link braid.catalog.Keeping#discarded} that the successor knows
+     * @param isOfLog whether the topic is compacted, so that deletes and stamps are wanted too
      */
-    @Tag(1510)
-    public record ExportValues(int shard, long discarded, Position after, long endPartition)
+@Tag(1510) public record ExportValues(int shard, long discarded, Position after, long endPartition, boolean isOfLog)
             implements ToShard<ExportedValues> {}
 
-    /** The gap passes on with the rows. */
     @Tag(1511)
-    public record ExportedValues(SnapshotRows rows, TableValues.@Nullable Gap gap) implements Message {}
+public record ExportedValues(SnapshotRows rows, Legacy legacy) implements Message {}
+
+/** What a successor inherits besides the rows. See {@link TableValues.Listing}. */
+    public record Legacy(TableValues.@Nullable Gap gap, List<Position> expired, ValueAges ages) {}
 
     @Tag(1512)
     public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
 
-    /** Whether a successor needs no more of a table from the ended shards, and whether it has trimmed any later change. */
+    /** Whether a successor needs no more of a table from the ended shards, whether it has trimmed any later change, and whether it has one left. */
     @Tag(1513)
-    public record ImportState(boolean isDone, boolean hasTrimmedSince) implements Message {}
+    public record ImportState(boolean isDone, boolean hasTrimmedSince, boolean hasHistory) implements Message {}
+
+/** Asks for the next rows of a compacted topic's partition, as a log that ends with the position's stamp. */
+    @Tag(1755)
+    public record ReadValueLog(int shard, Position after) implements ToShard<SnapshotRows> {}
+
+    /**
+     * Asks where such a log begins.
+     *
+     * @param through the stamp up to which the partition's history is gone
+     * @param isLasting whether to pass over the rows that are about to expire
+     */
+    @Tag(1756)
+    public record FindValueStart(int shard, long partition, long through, boolean isLasting)
+            implements ToShard<ValueSequence> {}
+
+    /** Asks for the sequence number of a partition's last row up to a stamp, or 0. */
+    @Tag(1757)
+    public record FindLastValue(int shard, long partition, long through) implements ToShard<ValueSequence> {}
+
+    @Tag(1758)
+    public record ValueSequence(long sequence) implements Message {}
 
     /** {@code BUSY} unless a replica has applied a stamp, and has every file that its registers list. */
     @Tag(1495)

@@ -63,6 +63,7 @@ final class Compactor {
     private final ValueHandover handover;
 
     private final Rewriter rewriter;
+private final ValueAging aging;
 
     private final Map<Shard, Trigger> seen = new HashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
@@ -80,7 +81,8 @@ final class Compactor {
         this.folder = folder;
         this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
         this.rewriter = new Rewriter(context, folder, handover);
-        shards.serve(
+this.aging = new ValueAging(context, this::isLed);
+shards.serve(
                 ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
         context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
@@ -101,6 +103,7 @@ final class Compactor {
         List<TableValues> tables = List.copyOf(due);
         due.clear();
         tables.forEach(this::review);
+aging.round();
 
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }
@@ -161,7 +164,8 @@ final class Compactor {
             return;
         }
 
-        incomplete.remove(values);
+        aging.review(values);
+incomplete.remove(values);
         if (values.unacceptedGap(context.catalog()) != null) {
             incomplete.add(values);
         }
@@ -198,8 +202,7 @@ final class Compactor {
         } else if (lane == Lane.SECOND_MERGE) {
             return List.of();
         }
-        return !nextErasureAt.containsKey(values) && MergePolicy.isErasureDue(files, values.trimmedThrough())
-                ? files
+        return !nextErasureAt.containsKey(values) && MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog())) ? files
                 : MergePolicy.bySize(files);
     }
 
@@ -225,7 +228,11 @@ final class Compactor {
                         throw new BraidException(ErrorCode.DISK_FULL, "There is no room to rewrite the files.");
                     }
                 })
-                .thenCompose(enough -> rewriter.merge(values, lane, files -> {
+                // A copy of the catalog that is behind may have shorter times than the topic has now.
+                .thenCompose(enough -> values.compaction(context.catalog()) == null
+                        ? completedFuture(null)
+                        : context.catalog().refresh())
+                .thenCompose(current -> rewriter.merge(values, lane, files -> {
                     List<ValueFile> chosen = toMerge(values, lane, files);
                     merging.put(new Job(values, lane), chosen);
                     return chosen;

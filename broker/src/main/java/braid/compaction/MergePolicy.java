@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.latest.Horizon;
 import braid.latest.ValueFile;
 import java.util.List;
 
@@ -35,8 +36,8 @@ final class MergePolicy {
         return last < 0 ? List.of() : bySize(files.subList(last + 1, files.size()), GROWTH_BESIDE, GROWTH_BESIDE);
     }
 
-    /** Returns whether retention has passed a delete, so that all files must be rewritten without its key's earlier values. */
-    static boolean isErasureDue(List<ValueFile> files, long trimmedThrough) {
-        return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough);
+    /** Returns whether retention has passed a delete, so that all files must be rewritten without its key's earlier values, or a row has expired. */
+    static boolean isErasureDue(List<ValueFile> files, long trimmedThrough, Horizon horizon) {
+        return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough || horizon.hasPassedSomeOf(file));
     }
 }

@@ -1,11 +1,12 @@
 package braid.compaction;
 
+import braid.compaction.TableValues.Gap;
+import braid.compaction.CompactionProtocol.Legacy;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.CopyValueFile;
-import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Lane;
 import braid.compaction.TableValues.Listing;
 import braid.config.NodeConfig;
@@ -108,7 +109,8 @@ final class Rewriter {
         return claim(values, Lane.FLUSH).thenCompose(claim -> {
             long[] through = {values.through()};
 
-            LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
+            List<Position> expired = new ArrayList<>();
+LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
             return inTurn(claim, () -> {
                         List<Piece> pieces = new ArrayList<>();
                         return readLog(claim, pieces).thenCompose(read -> {
@@ -116,14 +118,14 @@ final class Rewriter {
                             return make(
                                     claim,
                                     values.files().isEmpty(),
-                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate));
+                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate), expired);
                         });
                     })
                     .thenCompose(made -> list(
                             claim,
                             made,
                             listing -> withKeyless(listing, values, keyless.get())
-                                    .replacing(List.of(), made.orElse(null), through[0])))
+                                    .replacing(List.of(), made.orElse(null), through[0]).withExpired(expired)))
                     .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
                             : CompletableFuture.failedFuture(error));
@@ -139,9 +141,8 @@ final class Rewriter {
             }
             boolean isOldest = inputs.size() == values.files().size();
 
-            return inTurn(claim, () -> make(claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys)))
-                    .thenCompose(made ->
-                            list(claim, made, listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)));
+            List<Position> expired = new ArrayList<>();
+return inTurn(claim, () -> make(claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys), expired)).thenCompose(made -> list(claim, made, listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE).withExpired(expired)));
         });
     }
 
@@ -150,7 +151,7 @@ final class Rewriter {
         if (stamp == Long.MAX_VALUE) {
             return listing;
         }
-        Gap found = new Gap(stamp, Keeping.of(context.catalog(), values.table()).accepted(), true);
+        Gap found = new Gap(stamp, Keeping.of(context.catalog(), values.table()).accepted(), true, false);
         return listing.with(listing.gap() == null ? found : found.union(listing.gap()));
     }
 
@@ -201,18 +202,19 @@ final class Rewriter {
                 });
     }
 
-    private CompletableFuture<Optional<ValueFile>> make(
-            Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
+    /** Makes a file, and adds to a list what has {@linkplain Rewrite#expired expired}. */
+private CompletableFuture<Optional<ValueFile>> make(Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin, List<Position> expired) {
         claim.requireHeld();
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
-        Rewrite.Target target = new Rewrite.Target(folder.disk(), claim.name, claim.values.points(), isOldest);
+        Rewrite.Target target = new Rewrite.Target(folder.disk(), claim.name, claim.values.points(), isOldest, claim.values.horizon(context.catalog()));
         CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
                             return worker.submit(rewrite::step);
                         })
-                        .thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
+                        .thenAccept(done -> expired.addAll(rewrite.expired()))
+.thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
         return folder.track(claim.name, worker, made, Optional::isPresent);
     }
 
@@ -232,7 +234,7 @@ final class Rewriter {
     private CompletableFuture<Long> inherit(Claim claim, long through) {
         Worker worker = folder.worker(TableValues.nameOf(Lane.MERGE));
         ValueImport file = new ValueImport(folder.disk(), claim.name);
-        CompletableFuture<Optional<Gap>> fetched = handover.fetch(claim.values, pieces -> {
+        CompletableFuture<Legacy> fetched = handover.fetch(claim.values, pieces -> {
             claim.requireHeld();
             return worker.submit(() -> {
                 file.add(pieces);
@@ -242,7 +244,7 @@ final class Rewriter {
         return folder.track(
                         claim.name,
                         worker,
-                        fetched.thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
+                        fetched.thenCompose(legacy -> inheritAges(claim.values, legacy)).thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
                         Optional::isPresent)
                 .thenCompose(made -> list(
                         claim,
@@ -251,20 +253,24 @@ final class Rewriter {
                                 made.stream().toList(),
                                 through,
                                 listing.discarded(),
-                                fetched.join().orElse(null))));
+                                fetched.join().gap(), List.of()).withExpired(fetched.join().expired()))); }
+
+private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {
+        return legacy.ages().equals(ValueAges.NONE)
+                ? CompletableFuture.completedFuture(null)
+                : values.update(() -> List.of(values.toSet(legacy.ages())), context.loop());
     }
 
     /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
     private CompletableFuture<Long> noteGap(Claim claim, long lost) {
         TableValues values = claim.values;
-        return list(claim, Optional.empty(), listing -> {
-            Gap before = listing.gap();
+        return values.lastChangesThrough(lost, context.catalog()).thenCompose(expired -> list(claim, Optional.empty(), listing -> { Gap before = listing.gap();
             boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
             long accepted = !isAtStart
                     ? Keeping.of(context.catalog(), values.table()).accepted()
                     : before == null ? 0 : before.accepted();
-            return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted));
-        });
+            boolean isFirst = isAtStart && listing.files().isEmpty() && (before == null || !before.isLoss());
+return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted, false, !isFirst)).withExpired(isFirst ? expired : List.of()); }));
     }
 
     private CompletableFuture<Long> list(Claim claim, Optional<ValueFile> made, UnaryOperator<Listing> change) {
@@ -284,8 +290,7 @@ final class Rewriter {
                     Listing first = new Listing(
                             List.of(),
                             Stamps.NONE,
-                            Keeping.of(context.catalog(), values.table()).discarded(),
-                            null);
+                            Keeping.of(context.catalog(), values.table()).discarded(), null, List.of());
                     return List.of(
                             values.toSet(change.apply(Objects.requireNonNullElse(values.listing(), first))),
                             values.toRelease(claim.lane, claim.name.claim()));

@@ -1,5 +1,14 @@
 package braid.compaction;
 
+import braid.model.CompactionRules;
+import braid.latest.Horizon;
+import java.util.stream.IntStream;
+import braid.model.Limits;
+import java.util.stream.LongStream;
+import braid.model.PartitionIds;
+import braid.model.Position;
+import braid.catalog.Schema;
+import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -57,19 +66,34 @@ public record TableValues(Shard shard, int table) {
      * @param through the stamp up to which they have the table's changes
      * @param discarded the {@link Keeping#discarded} after which they were begun
      * @param gap set if changes were trimmed before they got here
+     * @param expired for a pinned table, each partition's last change that is gone though no later one may have replaced it
      */
     public record Listing(
             List<ValueFile> files,
             long through,
             long discarded,
-            @Nullable Gap gap) {
+            @Nullable Gap gap, List<Position> expired) {
         /** Returns whether this is what an ended shard lists once its successors have taken over. It never compacts the table again. */
         boolean isReleased() {
             return through == Long.MAX_VALUE;
         }
 
         Listing with(Gap newer) {
-            return new Listing(files, through, discarded, newer);
+            return new Listing(files, through, discarded, newer, expired); }
+
+Listing withExpired(List<Position> more) {
+            SortedMap<Long, Position> last = new TreeMap<>();
+            Stream.concat(expired.stream(), more.stream()).sorted().forEach(each -> last.put(each.partition(), each));
+            return new Listing(files, through, discarded, gap, List.copyOf(last.values()));
+        }
+
+        /** Returns the sequence number up to which a partition has expired, or 0. */
+        long startOf(long partition) {
+            return expired.stream()
+                    .filter(each -> each.partition() == partition)
+                    .mapToLong(Position::sequence)
+                    .findAny()
+                    .orElse(0);
         }
 
         /** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
@@ -80,7 +104,7 @@ public record TableValues(Shard shard, int table) {
             if (made != null) {
                 all.add(place, made);
             }
-            return new Listing(all, Math.max(through, newThrough), discarded, gap);
+            return new Listing(all, Math.max(through, newThrough), discarded, gap, expired);
         }
     }
 
@@ -88,10 +112,11 @@ public record TableValues(Shard shard, int table) {
      * Changes up to a stamp are missing. Snapshots are refused until {@link Keeping#accepted} is above {@code accepted}.
      *
      * @param isKeyless whether the stamp is instead that of the first record without a key. Such a record may concern any keys, as Debezium's TRUNCATE does
+     * @param isLoss whether values are missing that had been kept, so that a compacted topic cannot be read either
      */
-    public record Gap(long through, long accepted, boolean isKeyless) {
+public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss) {
         Gap(long through, long accepted) {
-            this(through, accepted, false);
+            this(through, accepted, false, true);
         }
 
         /** Returns a gap that refuses every snapshot that either of two does. */
@@ -102,8 +127,7 @@ public record TableValues(Shard shard, int table) {
             boolean areKeyless = isKeyless && other.isKeyless;
             return new Gap(
                     areKeyless ? Math.min(through, other.through) : Math.max(through, other.through),
-                    accepted,
-                    areKeyless);
+                    accepted, areKeyless, isLoss || other.isLoss);
         }
     }
 
@@ -224,6 +248,31 @@ public record TableValues(Shard shard, int table) {
         return Objects.requireNonNullElse(read("points", SnapshotPoints.class), SnapshotPoints.NONE);
     }
 
+    ValueAges ages() {
+        return Objects.requireNonNullElse(read("ages", ValueAges.class), ValueAges.NONE);
+    }
+
+    /** Returns the stamp of the entry that set the ages, or 0. */
+    long agedAt() {
+        return versionOf("ages");
+    }
+
+    /** Returns the rules of the table's topic, if that is compacted. */
+    @Nullable
+    CompactionRules compaction(Catalog catalog) {
+        CompactionRules rules = Keeping.of(catalog, table).compaction();
+        return rules == null ? null : rules.under(catalog.retentionMillis());
+    }
+
+    /** Returns what is to go for its age. Nothing is while a loss of the catalog's past may have undone a change of the rules. */
+    Horizon horizon(Catalog catalog) {
+        CompactionRules rules = compaction(catalog);
+        if (rules == null) {
+            return Horizon.OF_SNAPSHOTS;
+        }
+        return (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
+    }
+
     /** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
@@ -234,7 +283,16 @@ public record TableValues(Shard shard, int table) {
         return shard.logs().earliest(partitions());
     }
 
-    /**
+    /** Returns where each partition of a pinned table was at a stamp, unless it was empty. */
+CompletableFuture<List<Position>> lastChangesThrough(long stamp, Catalog catalog) {
+Table known = catalog.table(table);
+if (known == null || !known.pinned()) { return completedFuture(List.of()); }
+long first = PartitionIds.of(table, 0);
+return shard.logs().countThrough(partitions(), stamp, LongStream.range(first + 1, first + Limits.STREAMS).toArray())
+.thenApply(counts -> IntStream.range(0, counts.length).filter(i -> counts[i] > 0).mapToObj(i -> new Position(stamp, first + i, counts[i])).toList());
+}
+
+/**
      * Returns the stamp below which snapshots are given up. One lasts until a later change of its table is trimmed. The trim point
      * alone would not do: a table without history is trimmed along with its neighbours, whatever its own retention.
      */
@@ -304,7 +362,7 @@ public record TableValues(Shard shard, int table) {
     /** Gives up the files and snapshots of an ended shard. */
     List<Registers.Put> toPassOn(long discarded) {
         return List.of(
-                toSet(new Listing(List.of(), Long.MAX_VALUE, discarded, null)),
+                toSet(new Listing(List.of(), Long.MAX_VALUE, discarded, null, List.of())),
                 toSet(SnapshotPoints.NONE),
                 toRelease(Lane.FLUSH, Registers.Put.ANY),
                 toRelease(Lane.MERGE, Registers.Put.ANY),
@@ -317,6 +375,10 @@ public record TableValues(Shard shard, int table) {
 
     Registers.Put toSet(SnapshotPoints points) {
         return new Registers.Put(keyOf("points"), versionOf("points"), Records.encode(SnapshotPoints.class, points));
+    }
+
+    Registers.Put toSet(ValueAges ages) {
+        return new Registers.Put(keyOf("ages"), agedAt(), Records.encode(ValueAges.class, ages));
     }
 
     List<Registers.Put> toRemoveAll() {

@@ -1,15 +1,17 @@
 package braid.compaction;
 
+import braid.compaction.CompactionProtocol.ExportValues;
+import braid.compaction.TableValues.Gap;
+import braid.compaction.CompactionProtocol.Legacy;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.RetentionRules;
-import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ImportState;
 import braid.compaction.CompactionProtocol.ReadImportState;
-import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.host.Loop;
 import braid.latest.SnapshotPoints;
@@ -28,7 +30,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -63,34 +64,48 @@ final class ValueHandover {
         // A trim of files that have only other tables' changes says nothing of this table's retention.
         return values.lastTrimmed()
                 .thenApply(lastTrimmed ->
-                        new ImportState(isDone, lastTrimmed > values.inheritedThrough() || values.isReleased()));
+                        new ImportState(isDone, lastTrimmed > values.inheritedThrough() || values.isReleased(), shard.logs().lastStampOf(values.table()) > lastTrimmed));
     }
 
     /**
-     * Hands over, in order, the rows that a successor inherits, and returns the gap that it inherits with them. Fails with {@code CURSOR_EXPIRED}
+     * Hands over, in order, the rows that a successor inherits, and returns the rest of its legacy. Fails with {@code CURSOR_EXPIRED}
      * if the ended shards were retired before the table kept its values.
      */
-    CompletableFuture<Optional<Gap>> fetch(TableValues values, Function<List<Piece>, CompletableFuture<?>> use) {
+    CompletableFuture<Legacy> fetch(TableValues values, Function<List<Piece>, CompletableFuture<?>> use) {
         return catalog.refresh().thenCompose(fresh -> {
             ArrayDeque<Share> left = sharesOf(values);
             long discarded = Keeping.of(catalog, values.table()).discarded();
 
-            List<Gap> gaps = new ArrayList<>();
+            boolean isOfLog = values.compaction(catalog) != null;
+List<Legacy> legacies = new ArrayList<>();
             return Steps.repeat(loop, left, ArrayDeque::isEmpty, same -> {
                         Share share = left.remove();
-                        return leaders.call(new ExportValues(share.shard, discarded, share.after, share.endPartition))
+                        return leaders.call(new ExportValues(share.shard, discarded, share.after, share.endPartition, isOfLog))
                                 .thenCompose(exported -> {
                                     Position reached = exported.rows().reached();
                                     if (reached != null) {
                                         left.addFirst(new Share(share.shard, reached, share.endPartition));
-                                    } else if (exported.gap() != null) {
-                                        gaps.add(exported.gap());
+                                    } else { legacies.add(exported.legacy());
                                     }
                                     return use.apply(exported.rows().pieces()).thenApply(used -> left);
                                 });
                     })
-                    .thenApply(all -> gaps.stream().reduce(Gap::union));
-        });
+                    .thenApply(all -> together(legacies)); }); }
+
+private static Legacy together(List<Legacy> legacies) {
+        return new Legacy(
+                legacies.stream()
+                        .flatMap(each -> Stream.ofNullable(each.gap()))
+                        .reduce(Gap::union)
+                        .orElse(null),
+                legacies.stream()
+                        .flatMap(each -> each.expired().stream())
+                        .distinct()
+                        .toList(),
+                legacies.stream()
+                        .map(Legacy::ages)
+                        .reduce(ValueAges::commonWith)
+                        .orElse(ValueAges.NONE));
     }
 
     /** Has an ended shard give up a table's files, if its successors have the values and no snapshot needs them here. */

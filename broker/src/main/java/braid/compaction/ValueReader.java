@@ -93,7 +93,7 @@ final class ValueReader {
     }
 
     /** Does a job for the reader of some partitions, on the worker whose turn it was when that reader came. */
-    private <T> CompletableFuture<T> scan(Shard shard, long endPartition, Function<SnapshotScan, T> job) {
+    <T> CompletableFuture<T> scan(Shard shard, long endPartition, Function<SnapshotScan, T> job) {
         Host host = context.host();
         int workers = Math.max(2, Math.min(MOST_WORKERS, host.cores() / 2));
         int lane = lanes.computeIfAbsent(new Range(shard.id(), endPartition), range -> lanes.size() % workers);

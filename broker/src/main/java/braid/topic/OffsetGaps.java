@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.SortedMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog.Recovery;
@@ -16,8 +17,8 @@ import java.util.function.Supplier;
 
 /** Finds where ended shards have lost changes of a stream that their successors still count. */
 record OffsetGaps(StreamCounts counts, EraStarts known, List<Recovery> recoveries) {
-    /** Returns the gaps in order, as far back as the stream is kept. The start is asked for only if there may be any. */
-    CompletableFuture<List<Gap>> find(Supplier<CompletableFuture<Long>> trimmedThrough) {
+    /** Returns the gaps by the stamps at which those shards ended, as far back as the stream is kept. The start is asked for only if there may be any. */
+    CompletableFuture<SortedMap<Long, Gap>> find(Supplier<CompletableFuture<Long>> trimmedThrough) {
         Map<Long, List<ShardRange>> byEnd = new TreeMap<>();
         for (ShardRange range :
                 recoveries.isEmpty() ? List.<ShardRange>of() : counts.map().ranges()) {
@@ -25,15 +26,15 @@ record OffsetGaps(StreamCounts counts, EraStarts known, List<Recovery> recoverie
                 byEnd.computeIfAbsent(range.until(), end -> new ArrayList<>()).add(range);
             }
         }
-        return byEnd.isEmpty()
-                ? completedFuture(List.of())
+        SortedMap<Long, Gap> gaps = new TreeMap<>();
+return byEnd.isEmpty() ? completedFuture(gaps)
                 : trimmedThrough
                         .get()
                         .thenCompose(start -> Futures.all(byEnd.entrySet().stream()
                                 .filter(ended -> ended.getKey() >= start)
-                                .map(ended -> gapAt(ended.getKey(), ended.getValue()))
+                                .map(ended -> gapAt(ended.getKey(), ended.getValue()).thenAccept(found -> found.forEach(gap -> gaps.put(ended.getKey(), gap))))
                                 .toList()))
-                        .thenApply(gaps -> gaps.stream().flatMap(List::stream).toList());
+                        .thenApply(all -> gaps);
     }
 
     /** Returns one gap or none. */

@@ -1,5 +1,9 @@
 package braid.topic;
 
+import braid.protocol.CompactedProtocol.CompactedPage;
+import org.jspecify.annotations.Nullable;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import java.util.function.Supplier;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -74,6 +78,12 @@ final class Offsets {
     private final ShardMap map;
     private final StreamCounts counts;
 
+/** Null unless the topic is compacted. */
+private final @Nullable ValueLog values;
+
+/** A compacted topic has its records up to its last gap from its latest values, as if that history were trimmed. */
+private long historyAfter = Stamps.NONE;
+
     private Offsets(NodeContext context, EraStarts eraStarts, ShardMap map, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
                 || stream < 0
@@ -88,9 +98,9 @@ final class Offsets {
         this.stream = stream;
         this.map = map;
         this.counts = new StreamCounts(leaders, map, feed, stream);
-    }
+this.values = ValueLog.of(context, map, feed, stream); }
 
-    static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
+static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
         context.leaders().requireRoom();
         Catalog catalog = context.catalog();
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.LEAST_JUMP;
@@ -116,14 +126,41 @@ final class Offsets {
         });
     }
 
-    /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
+    static CompletableFuture<CompactedPage> readCompacted(
+            NodeContext context, EraStarts eraStarts, ReadCompacted request) {
+        context.leaders().requireRoom();
+        return context.catalog()
+                .requireFeed(request.feed())
+                .thenCompose(feed -> context.leaders()
+                        .acrossMoves(map -> new Offsets(context, eraStarts, map, feed, request.partition())
+                                .readCompacted(request.position())));
+    }
+
+    private CompletableFuture<CompactedPage> readCompacted(long position) {
+ValueLog log = values;
+if (log == null) {
+return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
+}
+List<Recovery> recoveries = List.copyOf(context.catalog().recoveries());
+return gapsInHistory(recoveries).thenCompose(none -> trimmedThrough()).thenCompose(trimmed -> log.read(position, trimmed).thenCompose(rows -> {
+Position reached = rows.reached();
+return (reached == null ? counts.through(trimmed) : completedFuture(reached.sequence()))
+.thenApply(end -> new CompactedPage(rows.pieces(), Math.max(position, end), reached == null, recoveries.size(), context.catalog().dates()));
+}));
+}
+
+/** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
     private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
         requireErasBegun();
         OffsetBases bases = OffsetBases.of(context.catalog(), feed, stream);
-        return new OffsetGaps(counts, eraStarts, recoveries)
-                .find(this::trimmedThrough)
-                .thenCompose(gaps -> find(request, recoveries, bases, gaps));
-    }
+        return gapsInHistory(recoveries).thenCompose(gaps -> find(request, recoveries, bases, gaps)); }
+
+private CompletableFuture<List<Gap>> gapsInHistory(List<Recovery> recoveries) {
+return new OffsetGaps(counts, eraStarts, recoveries).find(this::trimmedThrough).thenApply(gaps -> {
+if (values != null && !gaps.isEmpty()) { historyAfter = gaps.lastKey() + 1; }
+return List.copyOf(gaps.tailMap(historyAfter).values());
+});
+}
 
     /** The era of a successor that was recovered in its move begins where the successor does, which only the map will say. */
     private void requireErasBegun() {
@@ -141,18 +178,10 @@ final class Offsets {
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         CompletableFuture<Point> found = switch (request.goal()) {
-            case EARLIEST -> lastingEarliest(request.given());
-            case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST ->
-                atHighest(
-                        map,
-                        (shard, set) -> leaders.call(new GivenEarliest(
-                                shard,
-                                set,
-                                request.given(),
-                                request.position().stamp(),
-                                request.goal() == Goal.GIVEN_EARLIEST)));
-            case FIRST_KEPT -> earliestUnlessAt(request.given());
-            case TRIMMED -> trimmed();
+            case EARLIEST -> startOfValuesOr(true, () -> lastingEarliest(request.given()));
+case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST -> startOfValuesOr(true, () -> givenEarliest(request));
+case FIRST_KEPT -> startOfValuesOr(false, () -> earliestUnlessAt(request.given()));
+case TRIMMED -> startOfValuesOr(false, this::trimmed);
             case LATEST -> latest();
             case RECENT -> recent();
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
@@ -186,13 +215,35 @@ final class Offsets {
                 .orElseThrow();
         return earliest()
                 .thenCompose(first -> kept < first.stamp()
-                        ? completedFuture(Offset.NONE)
-                        : eraStarts.get(feed, stream, kept, all, () -> at(kept).thenApply(Point::changes)));
+                        ? trimmedEra(kept, all) : eraStarts.get(feed, stream, kept, all, () -> at(kept).thenApply(Point::changes)));
+    }
+
+    /** A compacted topic still has records of the era before, which keep their offsets. */
+    private CompletableFuture<Long> trimmedEra(long kept, List<Recovery> all) {
+        ValueLog log = values;
+        return log == null
+                ? completedFuture(Offset.NONE)
+                : eraStarts.get(feed, stream, kept, all, () -> log.positionAt(kept));
+    }
+
+    private CompletableFuture<Point> startOfValuesOr(boolean isLasting, Supplier<CompletableFuture<Point>> ofHistory) {
+        ValueLog log = values;
+        return log == null
+                ? ofHistory.get()
+                : trimmedThrough()
+                        .thenCompose(trimmed -> log.start(trimmed, isLasting))
+                        .thenApply(start -> new Point(start, Stamps.NONE));
     }
 
     private CompletableFuture<Point> earliest() {
-        return atHighest(map, (shard, set) -> leaders.call(new Earliest(shard, set)));
-    }
+return trimmedThrough().thenCompose(this::at);
+}
+
+private CompletableFuture<Point> givenEarliest(FindOffset request) {
+boolean isExact = request.goal() == Goal.GIVEN_EARLIEST;
+long since = request.position().stamp();
+return atHighest(map, (shard, set) -> leaders.call(new GivenEarliest(shard, set, request.given(), since, isExact)));
+}
 
     /** Spares the count, which reads history files, if nothing has been trimmed since the caller last asked. */
     private CompletableFuture<Point> earliestUnlessAt(long knownStamp) {
@@ -203,8 +254,7 @@ final class Offsets {
     private CompletableFuture<Long> trimmedThrough() {
         return counts.each(
                         map,
-                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
-                .thenApply(stamps -> stamps.max().orElse(Stamps.NONE));
+                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp)).thenApply(stamps -> stamps.reduce(historyAfter, Math::max));
     }
 
     private CompletableFuture<Point> trimmed() {

@@ -1,5 +1,8 @@
 package braid.client;
 
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.CompactedProtocol.ChangePolicy;
+import braid.model.TopicPolicy;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -41,7 +44,6 @@ import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SetEarliest;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
-import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.ShardsMoved;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
@@ -85,20 +87,20 @@ public final class Admin {
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean unaligned;
-    private final TableRetention retention;
+    private final TopicPolicy policy;
     private final boolean keepsLatest;
 
     Admin(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null), false, TableRetention.DEFAULT, false);
+        this(client, () -> CompletableFuture.completedFuture(null), false, TopicPolicy.DEFAULT, false);
     }
 
     private Admin(
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
             boolean unaligned,
-            TableRetention retention,
+TopicPolicy policy,
             boolean keepsLatest) {
-        this.retention = retention;
+        this.policy = policy;
         this.keepsLatest = keepsLatest;
         this.unaligned = unaligned;
         this.client = client;
@@ -107,7 +109,7 @@ public final class Admin {
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Admin(client, check, unaligned, retention, keepsLatest);
+        return new Admin(client, check, unaligned, policy, keepsLatest);
     }
 
     /**
@@ -115,17 +117,25 @@ public final class Admin {
      * topics of the same size. Otherwise those get {@linkplain Feed#hasTopic none}, since a join by partition would miss rows.
      */
     public Admin unaligned() {
-        return new Admin(client, stillWanted, true, retention, keepsLatest);
+        return new Admin(client, stillWanted, true, policy, keepsLatest);
     }
 
     /** Returns an admin whose new tables have a retention of their own. */
     public Admin keeping(TableRetention own) {
-        return new Admin(client, stillWanted, unaligned, own, keepsLatest);
+        return keeping(new TopicPolicy(own, null, List.of())); }
+
+/** For the Kafka frontend: does the same with all that a topic's settings decide. */
+public Admin keeping(TopicPolicy own) { return new Admin(client, stillWanted, unaligned, own, keepsLatest); }
+
+/** Changes that, also if it removes history or latest values. Fails with {@code CONFLICT} if another change came between. */
+    public CompletableFuture<Void> changeTopic(Feed table, TopicPolicy before, TopicPolicy after) {
+        return once(ticket -> new ChangePolicy(ticket, table.name(), table.identity(), before, after))
+                .thenAccept(done -> {});
     }
 
     /** Returns an admin whose new tables {@linkplain #keepLatest keep their latest values} from the start. */
     public Admin keepingLatest() {
-        return new Admin(client, stillWanted, unaligned, retention, true);
+        return new Admin(client, stillWanted, unaligned, policy, true);
     }
 
     public Sources sources() {
@@ -158,7 +168,7 @@ public final class Admin {
                         false,
                         partitioner,
                         unaligned,
-                        retention,
+                        policy,
                         keepsLatest))
                 .thenApply(Created::feed);
     }
@@ -177,7 +187,7 @@ public final class Admin {
     /** Does the same, and says how the table's producers must place keys. */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions, Partitioner partitioner) {
         return once(ticket -> new CreateTable(
-                        ticket, name, partitions, "", partitions, true, partitioner, unaligned, retention, keepsLatest))
+                        ticket, name, partitions, "", partitions, true, partitioner, unaligned, policy, keepsLatest))
                 .thenApply(Created::feed);
     }
 

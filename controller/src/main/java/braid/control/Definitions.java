@@ -68,7 +68,7 @@ final class Definitions {
     void start(Shards shards) {
         ids.start(shards);
         new TopicRules(context, catalog, editor).start();
-        new TableEditor(context, editor, this::remove).start();
+        new TableEditor(context, catalog, editor, this::remove).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
@@ -154,10 +154,9 @@ final class Definitions {
 
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
-        TableEditor.setRetention(draft, table, request.retention());
-        if (request.keepsLatest()) {
-            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0));
-        }
+        TableEditor.setPolicy(draft, table, new Keeping(table.id(), false, 0, 0, 0, null), request.policy(), request.ticket());
+if (request.keepsLatest() && request.policy().compaction() == null) {
+draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0, null)); }
         return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 

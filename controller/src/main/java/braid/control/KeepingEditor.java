@@ -1,5 +1,7 @@
 package braid.control;
 
+import braid.model.CompactionRules;
+import java.util.Objects;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.link.Dispatcher;
@@ -33,6 +35,19 @@ final class KeepingEditor {
                         draft -> set(draft, request, catalog)));
     }
 
+    /** Makes a table's topic a compacted one, or with null gives up its latest values. */
+    static void compact(Draft draft, Keeping before, @Nullable CompactionRules rules, long ticket) {
+        int table = before.table();
+        if (!Objects.equals(rules, before.compaction())) {
+            draft.put(
+                    Keeping.KIND,
+                    table,
+                    rules == null
+                            ? new Keeping(table, false, ticket, ticket, 0, null)
+                            : new Keeping(table, true, ticket, before.discarded(), before.accepted(), rules));
+        }
+    }
+
     private static boolean isKept(@Nullable Feed own, Catalog catalog) {
         return own != null && Keeping.of(catalog, own.id()).latest();
     }
@@ -46,12 +61,12 @@ final class KeepingEditor {
         Keeping before = Keeping.of(catalog, own.id());
         long ticket = request.ticket();
         if (!request.latest()) {
-            draft.put(Keeping.KIND, own.id(), new Keeping(own.id(), false, ticket, ticket, 0));
+            draft.put(Keeping.KIND, own.id(), new Keeping(own.id(), false, ticket, ticket, 0, null));
         } else if (!before.latest() || request.complete()) {
             draft.put(
                     Keeping.KIND,
                     own.id(),
-                    new Keeping(own.id(), true, ticket, before.discarded(), request.complete() ? ticket : 0));
+                    new Keeping(own.id(), true, ticket, before.discarded(), request.complete() ? ticket : 0, before.compaction()));
         }
     }
 }

@@ -1,6 +1,14 @@
 package braid.control;
 
-import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.protocol.CompactedProtocol.ChangePolicy;
+import braid.catalog.GivenSettings;
+import braid.catalog.Kind;
+import java.util.List;
+import braid.protocol.CompactedProtocol.Policy;
+import braid.protocol.CompactedProtocol.ReadPolicy;
+import java.util.stream.Stream;
+import braid.model.TopicPolicy;
 import braid.catalog.DroppedTables;
 import braid.catalog.Keeping;
 import braid.catalog.RetentionRules;
@@ -29,18 +37,18 @@ import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** On the catalog's leader: previews and makes changes of a table's retention , and drops tables. */
+/** On the catalog's leader: previews and makes changes of a table's retention and its topic's settings, and drops tables. */
 final class TableEditor {
     private static final Logger LOG = LoggerFactory.getLogger(TableEditor.class);
 
     private final NodeContext context;
-    private final Catalog catalog;
+    private final CatalogCopy catalog;
     private final Editor editor;
     private final BiConsumer<Draft, Feed> removeFeed;
 
-    TableEditor(NodeContext context, Editor editor, BiConsumer<Draft, Feed> removeFeed) {
+    TableEditor(NodeContext context, CatalogCopy catalog, Editor editor, BiConsumer<Draft, Feed> removeFeed) {
         this.context = context;
-        this.catalog = context.catalog();
+        this.catalog = catalog;
         this.editor = editor;
         this.removeFeed = removeFeed;
     }
@@ -56,6 +64,20 @@ final class TableEditor {
                                         .map(feed -> feed == null ? TableRetention.DEFAULT : retentionOf(feed))
                                         .toList())));
 
+        context.dispatcher()
+                .serve(
+                        ReadPolicy.class,
+                        (link, read) -> catalog.refresh()
+                                .exceptionally(behind -> null)
+                                .thenCompose(known -> catalog.requireFeed(read.feed()))
+                                .thenApply(feed -> new Policy(
+                                        feed.isTable()
+                                                ? GivenSettings.policyOf(catalog, feed.id())
+                                                : new TopicPolicy(retentionOf(feed), null, List.of()))));
+        editor.serve(
+                ChangePolicy.class,
+                change -> editor.order(
+                        RequestOrdering.feed(change.table()), change.ticket(), draft -> change(draft, change)));
         editor.serve(PreviewRetention.class, asked -> catalog.refresh().thenCompose(fresh -> preview(asked)));
         editor.serve(
                 ChangeRetention.class,
@@ -75,7 +97,17 @@ final class TableEditor {
                         }));
     }
 
-    static void setRetention(Draft draft, Feed table, TableRetention retention) {
+    /** Gives a policy to a table that has no retention or settings of its own in a draft. */
+static void setPolicy(Draft draft, Feed table, Keeping keeping, TopicPolicy policy, long ticket) {
+        policy.checked().requireFitting(table);
+        setRetention(draft, table, policy.retention());
+        KeepingEditor.compact(draft, keeping, policy.compaction(), ticket);
+        if (!policy.given().isEmpty()) {
+            draft.put(GivenSettings.KIND, table.id(), new GivenSettings(policy.given()));
+        }
+    }
+
+    private static void setRetention(Draft draft, Feed table, TableRetention retention) {
         if (!retention.checked().equals(TableRetention.DEFAULT)) {
             draft.put(RetentionRules.OF_TABLE, table.id(), new RetentionRules.OfTable(table.id(), retention));
         }
@@ -124,9 +156,32 @@ final class TableEditor {
                     "Table '" + table.name() + "' or its retention has changed since the preview. Look at it again.");
         }
 
-        removeRetention(draft, table);
-        setRetention(draft, table, change.after());
-    }
+        TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
+if (change.after().millis() != now.millis() && policy.expiresValuesWithin(change.after(), catalog.retentionMillis())) {
+replacePolicy(draft, table, policy.keepingAllFor(change.after()), change.ticket());
+} else {
+removeRecord(draft, RetentionRules.OF_TABLE, table);
+setRetention(draft, table, change.after());
+}
+}
+
+private void change(Draft draft, ChangePolicy change) {
+        Feed table = table(change.table());
+        TopicPolicy now = GivenSettings.policyOf(catalog, table.id());
+        if (table.identity() != change.identity() || !(now.equals(change.before()) || now.equals(change.after()))) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Topic " + table.name() + " has just been changed by another request. Try again.");
+        }
+        replacePolicy(draft, table, change.after(), change.ticket());
+Definitions.checkRoom(catalog, draft);
+}
+
+private void replacePolicy(Draft draft, Feed table, TopicPolicy policy, long ticket) {
+removeRecord(draft, RetentionRules.OF_TABLE, table);
+removeRecord(draft, GivenSettings.KIND, table);
+setPolicy(draft, table, Keeping.of(catalog, table.id()), policy, ticket);
+}
 
     private CompletableFuture<TableDrop> previewDrop(Feed table) {
         requireUnused(table);
@@ -142,10 +197,7 @@ final class TableEditor {
             Feed table = table(drop.table());
             requireUnused(table);
             removeFeed.accept(draft, table);
-            removeRetention(draft, table);
-            if (catalog.get(Keeping.KIND, table.id()) != null) {
-                draft.remove(Keeping.KIND, table.id());
-            }
+            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND).forEach(kind -> removeRecord(draft, kind, table));
             draft.put(
                     DroppedTables.KIND,
                     "",
@@ -153,11 +205,8 @@ final class TableEditor {
         }
     }
 
-    private void removeRetention(Draft draft, Feed table) {
-        if (catalog.get(RetentionRules.OF_TABLE, table.id()) != null) {
-            draft.remove(RetentionRules.OF_TABLE, table.id());
-        }
-    }
+    private void removeRecord(Draft draft, Kind<?> kind, Feed table) {
+if (catalog.get(kind, table.id()) != null) { draft.remove(kind, table.id()); } }
 
     /** The feeds are not named, since the caller may have no right to know of them. */
     private void requireUnused(Feed table) {

@@ -1,5 +1,7 @@
 package braid.monitor;
 
+import braid.model.CompactionRules;
+import braid.catalog.Keeping;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.RetentionRules;
@@ -34,7 +36,7 @@ final class LagRound {
     /** A stream takes a few KiB while it is measured. */
     private static final int STREAM_BYTES = 4 << 10;
 
-    private record StreamOf(String feed, int stream) {}
+    private record StreamOf(String feed, int stream, boolean isKafka) {}
 
     private final NodeContext context;
     private final RemoteQueries remoteQueries;
@@ -122,7 +124,7 @@ final class LagRound {
     }
 
     private GroupProgress.Stream withExpiry(StreamStatus stream, boolean isLeft) {
-        long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream()), this::keptMillis);
+        long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream(), stream.offset() >= 0), this::keptMillis);
         boolean expired = counts.isExpiry(stream.lag().problem()) || GroupProbe.isMarkedExpired(stream);
         return new GroupProgress.Stream(stream, kept, expired, isLeft);
     }
@@ -133,8 +135,15 @@ final class LagRound {
             return context.catalog().retentionMillis();
         }
         PartitionSet tables = feed.allPartitions();
-        return probe.shardsOf(feed, which.stream).stream()
-                .mapToLong(shard -> sighting.keptMillis(shard, tables))
-                .reduce(RetentionRules.shortestMillisOf(context.catalog(), feed), Math::min);
+        long history = probe.shardsOf(feed, which.stream).stream().mapToLong(shard -> sighting.keptMillis(shard, tables)).reduce(RetentionRules.shortestMillisOf(context.catalog(), feed), Math::min);
+CompactionRules rules = which.isKafka && feed.isTable()
+                ? Keeping.of(context.catalog(), feed.id()).compaction()
+                : null;
+        // Beyond its tombstones, a consumer of a compacted topic gets no error, so this is its only warning.
+        return rules == null
+                ? history
+                : Math.min(
+                        Math.min(history, CompactionRules.FOR_EVER) + rules.tombstoneMillis(),
+                        rules.under(context.catalog().retentionMillis()).valueMillis());
     }
 }

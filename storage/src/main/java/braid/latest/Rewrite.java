@@ -3,8 +3,10 @@ package braid.latest;
 import braid.host.Disk;
 import braid.model.PartitionIds;
 import braid.model.Piece;
+import braid.model.Position;
 import braid.model.Stamps;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +19,26 @@ public final class Rewrite {
     private final ResolvedRows rows;
     private final SnapshotPoints points;
     private final boolean isOldest;
-
+    private final Horizon horizon;
     private final ValueFileWriter writer;
+    private final List<Position> expired = new ArrayList<>();
 
     /**
      * What a rewrite is to make.
      *
      * @param isOldest whether no file of the table comes before it, so that a delete has nothing to hide there
      */
-    public record Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest) {}
+    public record Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest, Horizon horizon) {
+        public Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest) {
+            this(disk, name, points, isOldest, Horizon.OF_SNAPSHOTS);
+        }
+    }
 
     private Rewrite(List<Rows.Source> sources, Target target, KeyTable table) {
         this.rows = new ResolvedRows(sources, table, 0, 0, PartitionIds.END);
         this.points = target.points;
         this.isOldest = target.isOldest;
-
+        this.horizon = target.horizon;
         this.writer = new ValueFileWriter(target.disk, target.name);
     }
 
@@ -50,8 +57,12 @@ public final class Rewrite {
         for (long bytes = 0; rows.hasRow() && bytes < BYTES_A_STEP; rows.next()) {
             Rows row = rows.row();
             long until = rows.until();
-            if (isNeeded(row, until)) {
-                writer.add(row, until);
+            if (isOldest && row.stamp <= horizon.valuesThrough()) {
+                onExpired(row);
+            } else if (isNeeded(row, until)) {
+                writer.add(row, until, true);
+            } else if (row.isDelete && until == Rows.NEVER && row.stamp > horizon.tombstonesThrough()) {
+                writer.add(row, until, false);
             }
             bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
         }
@@ -61,6 +72,18 @@ public final class Rewrite {
     /** Makes the file durable, or returns null if no row was needed. */
     public @Nullable ValueFile finish() throws IOException {
         return writer.finish();
+    }
+
+    /** Returns each partition's last row that was given up because values expire. */
+    public List<Position> expired() {
+        return expired;
+    }
+
+    private void onExpired(Rows row) {
+        if (!expired.isEmpty() && expired.get(expired.size() - 1).partition() == row.partition) {
+            expired.remove(expired.size() - 1);
+        }
+        expired.add(new Position(row.stamp, row.partition, row.sequence));
     }
 
     /**

@@ -31,11 +31,17 @@ public final class SnapshotScan {
      * The rows of a table's files that follow a position and come before a partition, as of that position's stamp.
      *
      * @param prefixes if not empty, only keys that start with one of these are wanted
+     * @param isOfLog whether the rows are wanted as a compacted log: with the deletes, and each with its own stamp
      */
-    public record Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {}
+public record Query(
+            List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
+        public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {
+            this(files, after, endPartition, prefixes, false);
+        }
+    }
 
     /**
-     * Some rows, which all have the query's stamp.
+     * Some rows. Those of a snapshot all have the query's stamp, and those of a log are all of one partition.
      *
      * @param reached where the next read begins, or null if nothing is left
      */
@@ -77,16 +83,17 @@ public final class SnapshotScan {
         int indexBytes = Math.min(maxBytes, PIECE_BYTES) / 12;
         Piece.Builder piece = new Piece.Builder(indexBytes);
         long bytes = 0;
-        body.clear();
+        boolean isPastTheLog = false;
+body.clear();
         for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
             Rows row = rows.row();
-            partition = row.partition;
-            sequence = row.sequence;
-            if (point < rows.until() && row.stamp <= point && !row.isDelete && hasPrefix(row, prefixes)) {
+            isPastTheLog = query.isOfLog && row.stamp > point && row.partition + 1 == query.endPartition;
+if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) { break; }
+partition = row.partition; sequence = row.sequence; if (point < rows.until() && row.stamp <= point && (query.isOfLog || !row.isDelete) && hasPrefix(row, prefixes)) {
                 int start = body.size();
                 row.writeKey(body);
                 row.writeSections(body);
-                piece.add(point, partition, sequence, 1, body.size() - start);
+                piece.add(query.isOfLog ? row.stamp : point, partition, sequence, 1, body.size() - start);
                 bytes += body.size() - start;
                 if (body.size() >= PIECE_BYTES) {
                     pieces.add(finish(piece));
@@ -97,12 +104,23 @@ public final class SnapshotScan {
         if (body.size() > 0) {
             pieces.add(finish(piece));
         }
-        if (!rows.hasRow()) {
-            return new Found(pieces, null);
+        if (isPastTheLog || !rows.hasRow()) { return new Found(pieces, null);
         }
         Position reached = new Position(point, partition, sequence);
-        pause(new Query(query.files, reached, query.endPartition, query.prefixes), rows);
+        pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog), rows);
         return new Found(pieces, reached);
+    }
+
+    /** Returns the sequence number of a partition's last row up to a stamp, or 0. It reads no values. */
+    public long lastSequenceThrough(List<ValueFile> files, long partition, long stamp) {
+        long last = 0;
+        for (int i = files.size() - 1; i >= 0 && last == 0; i--) {
+            Rows row = FileRows.of(disk, files.get(i)).after(partition, 0);
+            for (; row.partition == partition && row.stamp <= stamp; row.next()) {
+                last = row.sequence;
+            }
+        }
+        return last;
     }
 
     private Piece finish(Piece.Builder piece) {

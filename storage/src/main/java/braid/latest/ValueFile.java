@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param length of its content, without the checksums of its {@link CheckedPages}
  * @param indexAt where its blocks end
- * @param firstDelete the lowest stamp of a delete in it, or {@link Long#MAX_VALUE}
+ * @param firstDelete the lowest stamp of a delete in it whose key may have earlier values, or {@link Long#MAX_VALUE}
+ * @param firstTombstone the same for the other deletes, which are there only for Kafka's consumers
+ * @param firstStamp the lowest stamp of any row
  */
-public record ValueFile(Name name, long length, long indexAt, long rows, long firstDelete) {
+public record ValueFile(Name name, long length, long indexAt, long rows, long firstDelete, long firstTombstone, long firstStamp) {
     /**
      * What a file is called.
      *

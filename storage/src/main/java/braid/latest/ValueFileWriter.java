@@ -45,6 +45,8 @@ final class ValueFileWriter {
     private long written;
     private long rows;
     private long firstDelete = Long.MAX_VALUE;
+private long firstTombstone = Long.MAX_VALUE;
+private long firstStamp = Long.MAX_VALUE;
 
     private long partition;
     private long sequence;
@@ -56,7 +58,8 @@ final class ValueFileWriter {
         unwritten.writeByte(VERSION);
     }
 
-    void add(Rows row, long until) throws IOException {
+    /** A delete that {@code hidesValues} may have earlier values of its key in this file or another. */
+void add(Rows row, long until, boolean hidesValues) throws IOException {
         if (keys.size() == 0) {
             beginBlock();
         }
@@ -71,7 +74,9 @@ final class ValueFileWriter {
         sequence = row.sequence;
         stamp = row.stamp;
         rows++;
-        firstDelete = row.isDelete ? Math.min(firstDelete, stamp) : firstDelete;
+        firstDelete = row.isDelete && hidesValues ? Math.min(firstDelete, stamp) : firstDelete;
+        firstTombstone = row.isDelete && !hidesValues ? Math.min(firstTombstone, stamp) : firstTombstone;
+        firstStamp = Math.min(firstStamp, stamp);
         if (keys.size() + sections.size() >= BLOCK_BYTES) {
             endBlock();
         }
@@ -94,7 +99,7 @@ final class ValueFileWriter {
         }
         write(unwritten.size());
         file.finish();
-        return new ValueFile(name, written, indexAt, rows, firstDelete);
+        return new ValueFile(name, written, indexAt, rows, firstDelete, firstTombstone, firstStamp);
     }
 
     private long length() {

@@ -25,6 +25,9 @@ final class BatchCache {
     /** How long a batch stays that no known consumer is coming to. */
     private static final long KEEP_MICROS = 1_000_000;
 
+    /** How long any records of a compacted topic stay. A new consumer must not get a value whose tombstone has gone meanwhile. */
+    private static final long FRESH_MICROS = 2_000_000;
+
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
     /** After a forced recovery, nothing that was read before it is given to a new claim. */
@@ -182,7 +185,10 @@ final class BatchCache {
         partitions.values().forEach(partition -> partition.rank(ranking));
         ranking.sort(Comparator.comparingDouble(Ranked::distance).reversed());
         for (Ranked each : ranking) {
-            if (bytes > target || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
+            boolean isStale = each.chunk.size() > 0
+                    && each.chunk.encodedAtMicros() < loop.nowMicros() - FRESH_MICROS
+                    && each.partition.isCompacted();
+            if (bytes > target || isStale || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
                 each.partition.drop(each.chunk);
             }
         }

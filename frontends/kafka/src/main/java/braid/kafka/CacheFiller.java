@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.protocol.CompactedProtocol.CompactedPage;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One subscription to a partition's stream. It encodes pages only when a fetch wants them, and only the changes that
- * have no batch in the cache. Live and historical reading differ only in where their filler is.
+ * have no batch in the cache. Live and historical reading differ only in where their filler is. Where the history of a
+ * compacted topic is gone, it reads the latest values instead, and ends where the history begins.
  */
 final class CacheFiller {
     /** About the most that one holds, in its reader and its queue. */
@@ -27,7 +30,7 @@ final class CacheFiller {
     /** How much may gather, once encoded: what a consumer takes of a partition by default. */
     private static final int QUEUE_BYTES = 1 << 20;
 
-    private static final int CHUNK_BYTES = 128 << 10;
+    static final int CHUNK_BYTES = 128 << 10;
 
     /** About what a record's framing and Braid's headers add to a change. */
     private static final int RECORD_OVERHEAD_BYTES = 64;
@@ -64,6 +67,8 @@ final class CacheFiller {
     private @Nullable Reader reader;
     private @Nullable BraidException failure;
     private boolean closed;
+private boolean readsValues;
+private @Nullable CompactedPage values;
 
     CacheFiller(Partition partition, long position) {
         this.partition = partition;
@@ -84,17 +89,26 @@ final class CacheFiller {
                     startStamp = start.stamp();
                     return startsRecently();
                 }),
-                recently -> {
-                    if (closed) {
-                        return;
-                    }
-                    if (openedFor < partition.end() && !partition.cache.isFurther(this)) {
-                        readAheads.await(this, recently);
+                this::begin,
+                refusal -> {
+                    readsValues = isCompactedAway(refusal);
+                    if (readsValues) {
+                        begin(false);
                     } else {
-                        read();
+                        fail(refusal);
                     }
-                },
-                this::fail);
+                });
+    }
+
+    private void begin(boolean recently) {
+        if (closed) {
+            return;
+        }
+        if (openedFor < partition.end() && !partition.cache.isFurther(this)) {
+            readAheads.await(this, recently);
+        } else {
+            read();
+        }
     }
 
     /**
@@ -117,6 +131,7 @@ final class CacheFiller {
     }
 
     void read() {
+if (readsValues) { readValues(); return; }
         Futures.whenDone(
                 loop,
                 partition.cache.broker.own.read(partition.feed, partition.stream, startStamp),
@@ -128,6 +143,24 @@ final class CacheFiller {
                         opened.onReady(this::receive);
                     }
                 },
+                this::fail);
+    }
+
+    private void readValues() {
+        Futures.whenDone(
+                loop,
+                partition
+                        .cache
+                        .broker
+                        .own
+                        .client
+                        .call(new ReadCompacted(partition.feed.id(), partition.stream, position))
+                        .thenAccept(page -> {
+                            partition.requireRecoveries(page.recoveries());
+                            values = page;
+                            partition.onEnd(page.reached());
+                        }),
+                read -> partition.onMore(Integer.MAX_VALUE),
                 this::fail);
     }
 
@@ -155,18 +188,32 @@ final class CacheFiller {
         return failure != null || (reader != null && reader.obstacle() != null);
     }
 
+    /** Returns whether it must read anew, so that what it holds of a compacted topic stays as fresh as the cache's batches. */
+    boolean mayGoStale() {
+        return queuedBytes >= QUEUE_BYTES && hasHadItsTurn() && partition.isCompacted();
+    }
+
     boolean hasHadItsTurn() {
         return servingSince < loop.nowMicros() - TURN_MICROS;
     }
 
     /** Works toward a batch for a position that has none. Returns whether it got further, or throws if it never will. */
     boolean fill(long wanted, Chunks into, boolean encodes) {
+        if (failure != null && !readsValues && isCompactedAway(failure)) {
+            close(); // A trim has overtaken it, and the next goes on in the values.
+            return true;
+        }
         if (failure != null && queue.isEmpty()) {
             usedAt = Long.MIN_VALUE; // Those who wait now are told, and the next sweep lets others try anew.
             into.failWith(failure);
             return false;
         }
         usedAt = loop.nowMicros();
+        CompactedPage page = values;
+        if (page != null) {
+            encodeValues(page);
+            return true;
+        }
         if (queue.isEmpty() || (!encodes && position == wanted)) {
             into.expect(queuedBytes, queuedBytes >= QUEUE_BYTES || failure != null);
             return false;
@@ -255,6 +302,22 @@ final class CacheFiller {
             }
         }
         endChunk(firstStamp);
+    }
+
+    private void encodeValues(CompactedPage page) {
+        CompactedBatches.add(partition, position, page);
+        values = null;
+        position = page.reached();
+        servingSince = Math.min(servingSince, usedAt);
+        if (page.isLast()) {
+            close();
+        } else {
+            readValues();
+        }
+    }
+
+    private boolean isCompactedAway(BraidException why) {
+        return why.code() == ErrorCode.CURSOR_EXPIRED && partition.isCompacted();
     }
 
     private void endChunk(long firstStamp) {

@@ -4,6 +4,7 @@ import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_
 
 import braid.client.Scan;
 import braid.model.ChangeFormat;
+import braid.model.Table;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -36,6 +37,7 @@ final class Encoder {
     private long firstMillis;
     private long latestMillis;
     private int count;
+    private int lastOffsetDelta;
 
     /** Returns the time that a record's producer gave it, or for any other change the time when it was saved. */
     static long timestampOf(Scan scan) {
@@ -43,8 +45,11 @@ final class Encoder {
     }
 
     void add(Scan scan) {
-        ChangeFormat change = scan.bytes();
-        long millis = timestampOf(scan);
+        add(scan.bytes(), timestampOf(scan), scan.table(), scan.partition(), scan.sequence(), count);
+    }
+
+    /** Adds a record whose offset is so far above that of the batch's first. */
+    void add(ChangeFormat change, long millis, Table of, int partition, long sequence, int offsetDelta) {
         if (count == 0) {
             batch.writeRaw(ROOM_FOR_HEADER);
             firstMillis = Math.max(0, millis); // Kafka allows no base before 1970, but a record may lie below it.
@@ -54,10 +59,12 @@ final class Encoder {
         record.clear();
         record.writeByte(0); // No attributes.
         record.writeSigned(millis - firstMillis);
-        record.writeSigned(count++);
+        record.writeSigned(offsetDelta);
+        lastOffsetDelta = offsetDelta;
+        count++;
         writeField(change.array(), change.keyOffset(), change.hasKey() ? change.keyLength() : NULL);
         writeField(change.array(), change.valueOffset(), change.valueLength());
-        writeHeaders(scan);
+        writeHeaders(change, of, partition, sequence);
         batch.writeSigned(record.size());
         batch.writeRaw(record.view());
     }
@@ -70,13 +77,19 @@ final class Encoder {
         return count;
     }
 
-    /** Returns the batch outside the heap, from where each consumer's copy goes straight to its socket. */
+    /** Returns the batch outside the heap, from where each consumer's copy goes straight to its socket. One without records moves a consumer past its offset. */
     ByteBuf finish(long firstOffset, ByteBufAllocator allocator) {
+        if (count == 0) {
+            batch.writeRaw(ROOM_FOR_HEADER);
+            lastOffsetDelta = 0;
+            firstMillis = RecordBatch.NO_TIMESTAMP;
+            latestMillis = RecordBatch.NO_TIMESTAMP;
+        }
         byte[] bytes = batch.view().array();
         DefaultRecordBatch.writeHeader(
                 ByteBuffer.wrap(bytes),
                 firstOffset,
-                count - 1,
+                lastOffsetDelta,
                 batch.size(),
                 RecordBatch.MAGIC_VALUE_V2,
                 CompressionType.NONE,
@@ -98,22 +111,22 @@ final class Encoder {
     }
 
     /** Braid's headers come last, so that {@code lastHeader} finds them even if the change has some of their names. */
-    private void writeHeaders(Scan scan) {
-        int own = scan.bytes().headerCount();
+    private void writeHeaders(ChangeFormat change, Table of, int partition, long sequence) {
+        int own = change.headerCount();
         record.writeSigned(own + 3L);
         if (own > 0) {
-            writeOwnHeaders(scan.bytes());
+            writeOwnHeaders(change);
         }
-        if (scan.table().id() != table) {
-            table = scan.table().id();
-            tableName = Bytes.utf8(scan.table().name());
+        if (of.id() != table) {
+            table = of.id();
+            tableName = Bytes.utf8(of.name());
         }
         writeField(TABLE);
         writeField(tableName);
         writeField(PARTITION);
-        writeDecimal(scan.partition());
+        writeDecimal(partition);
         writeField(SEQUENCE);
-        writeDecimal(scan.sequence());
+        writeDecimal(sequence);
     }
 
     private void writeOwnHeaders(ChangeFormat change) {

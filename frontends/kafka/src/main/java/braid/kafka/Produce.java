@@ -175,7 +175,10 @@ final class Produce {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
-        long length = decoded.changes().length();
+        if (broker.context.isCompacted(table) && decoded.lacksAKey()) {
+throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
+}
+long length = decoded.changes().length();
         long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         if (decoded.batch().hasProducerId()) {
             call.connection().handover.onIdempotentWrite();

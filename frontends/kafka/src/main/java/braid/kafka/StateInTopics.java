@@ -2,35 +2,32 @@ package braid.kafka;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-
+import braid.model.TopicPolicy;
 /**
- * MirrorMaker and Kafka Streams rebuild state from the beginning of a topic that they take to be compacted. Once retention
- * has removed records, the one would copy idle partitions again and the other would lack rows, both without a word.
+ * MirrorMaker and Kafka Streams rebuild state from the beginning of a topic that they take to be compacted. If it is not, and has
+ * lost records, the one would copy idle partitions again and the other would lack rows, both without a word.
  */
 final class StateInTopics {
-    /** The group is the other cluster's alias, with whatever was added to it for a new start. */
-    private static final Pattern MIRROR_PROGRESS = Pattern.compile("mm2-offsets\\.(.+)\\.internal");
+    /** Releases up to 0.6.1 made these without the compaction that MirrorMaker asked for. */
+    private static final Pattern MIRROR_MAKERS = Pattern.compile("mm2-(configs|offsets|status)\\..+\\.internal");
 
     private StateInTopics() {}
 
+    /** Returns whether MirrorMaker would refuse to start if it were told this topic's {@code cleanup.policy}. */
+    static boolean isOfAnEarlierMirror(String topic, TopicPolicy policy) {
+        return policy.given().isEmpty() && MIRROR_MAKERS.matcher(topic).matches();
+    }
+
     /** Throws if a client that asks for the beginning of a trimmed topic would take the rest for its whole state. */
     static void requireNoneIn(String topic, String clientId) {
-        if (clientId.endsWith("-restore-consumer") || clientId.endsWith("-global-consumer")) {
+        if (clientId.endsWith("-restore-consumer")
+                || clientId.endsWith("-global-consumer")
+                || (topic.startsWith("mm2-offsets.") && MIRROR_MAKERS.matcher(topic).matches())) {
             throw new BraidException(
                     ErrorCode.CURSOR_EXPIRED,
-                    "Retention has removed records, so a table that Kafka Streams restored from this topic would lack rows.");
-        }
-        Matcher name = MIRROR_PROGRESS.matcher(topic);
-        if (name.matches()) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_EXPIRED,
-                    ("Retention has removed some of MirrorMaker's progress, so it would copy idle partitions again. To"
-                                    + " accept that, copy what is left to a topic such as mm2-offsets.%s.2.internal, and name"
-                                    + " that in offset.storage.topic. One that only copies from Braid needs no worker here:"
-                                    + " turn off the heartbeats towards Braid.")
-                            .formatted(name.group(1)));
+                    "Retention has removed records, so state that is restored from this topic would be incomplete. To go on with"
+                            + " what is left, and keep each key's last record from now on, give it cleanup.policy=compact.");
         }
     }
 }

@@ -1,5 +1,10 @@
 package braid.kafka;
 
+import braid.model.ChangeFormat;
+import braid.link.Futures;
+import braid.model.Piece;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import braid.model.Run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
@@ -29,14 +34,52 @@ final class TimeSearch {
     }
 
     static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long millis) {
-        return call.caller().offset(feed, stream, Goal.TIMESTAMP, millis).thenCompose(start -> {
-            if (start.changes() == Offset.NONE) {
-                return completedFuture(new ListOffsetsPartitionResponse());
-            }
-            return call.caller()
-                    .readUntilNow(feed, stream, start.stamp())
-                    .thenCompose(reader -> new TimeSearch(start, millis).read(reader, call.broker().loop));
-        });
+return call.caller().offset(feed, stream, Goal.TIMESTAMP, millis).thenCompose(start -> inHistory(call, feed, stream, millis, start))
+.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && call.broker().context.isCompacted(feed)
+? call.caller().offset(feed, stream, Goal.EARLIEST, 0).thenCompose(start -> new TimeSearch(start, millis).inValues(call, feed, stream))
+: CompletableFuture.failedFuture(error));
+}
+
+private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
+            Call<?> call, Feed feed, int stream, long millis, Offset start) {
+        if (start.changes() == Offset.NONE) {
+            return completedFuture(new ListOffsetsPartitionResponse());
+        }
+        return call.caller()
+                .readUntilNow(feed, stream, start.stamp())
+                .thenCompose(reader -> new TimeSearch(start, millis).read(reader, call.broker().loop));
+    }
+
+    /** The latest values have no index of times, so they are read from the beginning, for as long as the client waits. */
+    private CompletableFuture<ListOffsetsPartitionResponse> inValues(Call<?> call, Feed feed, int stream) {
+        return call.awaited()
+                .thenCompose(waiting -> call.caller().client.call(new ReadCompacted(feed.id(), stream, position)))
+                .thenCompose(page -> {
+                    if (page.recoveries() != numbering.recoveries()) {
+                        giveUp();
+                    }
+                    ChangeFormat change = new ChangeFormat();
+                    for (Run record : Piece.runsOf(page.pieces())) {
+                        change.read(record.changes().reader());
+                        position = record.firstSequence() - 1;
+                        consider(
+                                change.hasTimestamp()
+                                        ? change.timestamp()
+                                        : page.dates().millisOf(record.stamp()));
+                    }
+                    position = page.reached();
+                    if (found.isDone()) {
+                        return found;
+                    }
+                    return page.isLast()
+                            ? call.caller()
+                                    .offset(feed, stream, Goal.OFFSET, position)
+                                    .thenCompose(start -> inHistory(call, feed, stream, millis, start))
+                            : inValues(call, feed, stream);
+                })
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                        ? Futures.refused(ErrorCode.BUSY, "Retention has overtaken the search.")
+                        : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, Loop loop) {
@@ -61,14 +104,11 @@ final class TimeSearch {
 
     private void search(Scan scan) {
         for (; !found.isDone() && scan.next(); position++) {
-            long timestamp = Encoder.timestampOf(scan);
-            if (timestamp >= millis) {
-                found.complete(new ListOffsetsPartitionResponse()
-                        .setOffset(numbering.offsetAfter(position))
-                        .setTimestamp(timestamp));
-            }
-        }
-    }
+            consider(Encoder.timestampOf(scan)); } }
+
+private void consider(long timestamp) {
+if (timestamp >= millis && !found.isDone()) {
+found.complete(new ListOffsetsPartitionResponse().setOffset(numbering.offsetAfter(position)).setTimestamp(timestamp)); } }
 
     private void giveUp() {
         found.completeExceptionally(

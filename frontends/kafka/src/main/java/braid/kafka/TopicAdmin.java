@@ -1,5 +1,9 @@
 package braid.kafka;
 
+import org.jspecify.annotations.Nullable;
+import braid.protocol.CompactedProtocol.ReadPolicy;
+import braid.model.TopicPolicy;
+import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -9,15 +13,12 @@ import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Partitioner;
 import braid.model.Right.Level;
-import braid.protocol.KafkaProtocol.FindBrokers;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
@@ -39,7 +40,7 @@ final class TopicAdmin {
 
     static CompletableFuture<CreateTopicsResponseData> create(Call<CreateTopicsRequestData> call) {
         call.requireFew(call.request().topics());
-        return settings(call)
+        return TopicSettings.of(call)
                 .thenCompose(settings -> Futures.all(call.request().topics().stream()
                         .map(topic -> create(call, topic, settings))
                         .toList()))
@@ -52,7 +53,7 @@ final class TopicAdmin {
 
     static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
         call.requireFew(call.request().resources());
-        return settings(call)
+        return TopicSettings.of(call)
                 .thenCompose(settings -> Futures.all(call.request().resources().stream()
                         .map(resource -> describe(call.caller(), resource, settings))
                         .toList()))
@@ -66,9 +67,7 @@ final class TopicAdmin {
                 .setErrorMessage("Braid has no ACLs. Rights belong to tokens; see 'braid token list'."));
     }
 
-    private static CompletableFuture<TopicSettings> settings(Call<?> call) {
-        return call.caller().client.call(new FindBrokers(call.client())).thenApply(TopicSettings::new);
-    }
+    
 
     private static CompletableFuture<CreatableTopicResult> create(
             Call<CreateTopicsRequestData> call, CreatableTopic topic, TopicSettings settings) {
@@ -89,47 +88,47 @@ final class TopicAdmin {
             return completedFuture(result.setErrorCode(Errors.INVALID_REPLICATION_FACTOR.code())
                     .setErrorMessage("Braid keeps " + COPIES + " copies. Ask for at most so many, or -1."));
         }
-        for (CreatableTopicConfig setting : topic.configs()) {
-            Optional<String> refusal =
-                    settings.refusalOf(topic.name(), setting.name(), setting.value(), call.isFromMirrorMaker());
-            if (refusal.isPresent()) {
-                return completedFuture(result.setErrorCode(Errors.INVALID_CONFIG.code())
-                        .setErrorMessage(ReplyText.shorten(refusal.get())));
-            }
-        }
+        
         if ((topic.numPartitions() < 1 && topic.numPartitions() != -1) || topic.numPartitions() > Limits.STREAMS) {
             return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
                     .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
         }
         int partitions = topic.numPartitions() == -1 ? settings.defaultPartitions : topic.numPartitions();
+        Map<String, @Nullable String> given = new TreeMap<>();
+        topic.configs().forEach(setting -> given.put(setting.name(), setting.value()));
+        TopicPolicy policy;
+        try {
+            policy = settings.changed(topic.name(), partitions, TopicPolicy.DEFAULT, given);
+        } catch (BraidException why) {
+            return completedFuture(
+                    result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(ReplyText.of(why)));
+        }
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
                 ? checkCreatable(call, result)
                         .thenApply(checked -> checked.errorCode() == Errors.NONE.code()
-                                ? accepted(checked, partitions, settings)
-                                : checked)
+                                ? accepted(checked, partitions, settings, policy) : checked)
                 : call.caller()
                         .client
                         .admin()
                         .onlyIf(call::awaited)
-                        .createPinnedTable(topic.name(), partitions, partitionerFor(call))
-                        .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
+                        .keeping(policy).createPinnedTable(topic.name(), partitions, partitionerFor(call, topic.name()))
+                        .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings, policy));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
     }
 
-    /** A copy keeps the partitions of its source, whatever chose them. */
-    private static Partitioner partitionerFor(Call<?> call) {
-        return call.isFromMirrorMaker() ? Partitioner.ANY : Partitioner.AUTO;
+    /** A copy keeps the partitions of its source, whatever chose them, and a changelog of Kafka Streams those of its tasks. */
+private static Partitioner partitionerFor(Call<?> call, String topic) { return call.isFromMirrorMaker() || topic.endsWith("-changelog") ? Partitioner.ANY : Partitioner.AUTO;
     }
 
-    private static CreatableTopicResult accepted(CreatableTopicResult result, int partitions, TopicSettings settings) {
+    private static CreatableTopicResult accepted(
+            CreatableTopicResult result, int partitions, TopicSettings settings, TopicPolicy policy) {
         return result.setNumPartitions(partitions)
                 .setReplicationFactor((short) settings.copies)
-                .setConfigs(settings.of(result.name()).entrySet().stream()
+                .setConfigs(settings.of(policy, partitions).entrySet().stream()
                         .map(setting -> new CreatableTopicConfigs()
                                 .setName(setting.getKey())
                                 .setValue(setting.getValue())
-                                .setReadOnly(true)
-                                .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()))
+                                .setConfigSource(sourceOf(setting.getKey(), policy)))
                         .toList());
     }
 
@@ -165,16 +164,19 @@ final class TopicAdmin {
         }
         return KafkaErrors.orElse(
                 caller.topic(resource.resourceName())
-                        .thenCompose(feed -> caller.client.admin().retentionsOf(List.of(resource.resourceName())))
-                        .thenApply(own -> result.setConfigs(
-                                entriesOf(resource, settings.of(resource.resourceName(), own.get(0))))),
+                        .thenCompose(feed -> caller.client.call(new ReadPolicy(feed.id())).thenApply(own -> result.setConfigs(entriesOf(resource, settings.of(own.policy(), Topics.partitionsOf(feed)), own.policy())))),
                 why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(ReplyText.of(why)));
     }
 
-    /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */
+    /** Only what a client has given counts as the topic's own, so that MirrorMaker imposes nothing else on its copy. */
+    private static byte sourceOf(String setting, TopicPolicy policy) {
+        return (policy.valueOf(setting).isPresent() ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG).id();
+    }
+
     private static List<DescribeConfigsResourceResult> entriesOf(
-            DescribeConfigsResource topic, Map<String, String> settings) {
-        List<String> asked = topic.configurationKeys();
+            DescribeConfigsResource topic, Map<String, String> settings, TopicPolicy policy) {
+        if (StateInTopics.isOfAnEarlierMirror(topic.resourceName(), policy)) { settings.remove(TopicSettings.CLEANUP); }
+List<String> asked = topic.configurationKeys();
         return settings.entrySet().stream()
                 .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
                 .map(setting -> new DescribeConfigsResourceResult()
@@ -182,8 +184,7 @@ final class TopicAdmin {
                         .setDocumentation(null)
                         .setName(setting.getKey())
                         .setValue(setting.getValue())
-                        .setReadOnly(true)
-                        .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()))
+                        .setConfigSource(sourceOf(setting.getKey(), policy)))
                 .toList();
     }
 }

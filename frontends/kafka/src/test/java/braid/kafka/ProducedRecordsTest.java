@@ -170,23 +170,20 @@ class ProducedRecordsTest extends ClusterFixture {
         "daily, retention.ms, 86400000",
         "safe, min.insync.replicas, 2",
         "stamped, message.timestamp.type, CreateTime",
-        "app-byCity-repartition, retention.ms, -1",
-        "app-KTABLE-FK-JOIN-SUBSCRIPTION-RESPONSE-0000000014-topic, retention.ms, -1",
-        "mm2-offset-syncs.backup.internal, cleanup.policy, compact",
-        "heartbeats, cleanup.policy, compact"
+        "endless, retention.ms, -1",
+"brief, retention.ms, 1000",
+"connect-offsets, cleanup.policy, compact"
     })
-    void settingThatChangesNothingIsAccepted(String topic, String name, String value) throws Exception {
+    void settingThatBraidHonoursIsAccepted(String topic, String name, String value) throws Exception {
         create(new NewTopic(topic, 1, (short) 3).configs(Map.of(name, value)));
         assertThat(cluster.braid.await(cluster.braid.describe(topic)).isTable()).isTrue();
     }
 
     @ParameterizedTest
     @CsvSource({
-        "app-counts-changelog, cleanup.policy, compact",
-        "connect-offsets, cleanup.policy, compact",
-        "devices.heartbeats, cleanup.policy, compact",
-        "endless, retention.ms, -1",
-        "brief, retention.ms, 1000",
+        "tidy, cleanup.policy, sweep",
+"negative, retention.ms, -2",
+"wordy, retention.bytes, many",
         "appended, message.timestamp.type, LogAppendTime",
         "strict, min.insync.replicas, 3",
         "misspelt, retention, 1"

@@ -2,6 +2,7 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.TopicPolicy;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.ShardCopies;
@@ -26,6 +27,6 @@ class TopicSettingsTest {
         var node = new KafkaProtocol.Broker(0, "host:1");
         var cluster = new Brokers(
                 1, List.of(node), 1_000, hasSizeLimit, node, List.of(node), List.of(new ShardCopies(nodes, nodes)));
-        return new TopicSettings(cluster).of("orders");
+        return new TopicSettings(cluster).of(TopicPolicy.DEFAULT, 1);
     }
 }

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.catalog.Keeping;
+import java.util.Set;
 import braid.catalog.Catalog;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
@@ -50,7 +52,8 @@ public final class FrontendContext {
     private final Confirmations confirmations;
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
-    private volatile boolean hasGroupsInDoubt;
+    private volatile Set<Integer> compacted = Set.of();
+private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -183,7 +186,10 @@ public final class FrontendContext {
         return current != null && current.identity() == table.identity() ? current : table;
     }
 
-    /** Completes on the loop once the node's catalog has all that was decided before. */
+    /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
+public boolean isCompacted(Feed feed) { return compacted.contains(feed.id()); }
+
+/** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
     }
@@ -271,6 +277,7 @@ public final class FrontendContext {
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
+compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);
         copy.run();

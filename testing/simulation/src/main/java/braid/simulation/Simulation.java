@@ -94,7 +94,9 @@ public final class Simulation {
         ShortLivedTables shortLived = cluster.plan.policy().retentionBytes() == 0 && random.nextInt(3) == 0
                 ? new ShortLivedTables(cluster, log)
                 : null;
-        await("the cluster to form", cluster::isHealthy, cluster::toString);
+        // Its model knows of no lost history.
+CompactedTopic compacted = cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
+await("the cluster to form", cluster::isHealthy, cluster::toString);
 
         SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
         Traffic traffic = new Traffic(cluster, tables, clients);
@@ -144,6 +146,7 @@ public final class Simulation {
             scatter(20, stormMicros, shortLived::writeSome);
             scatter(pick(1, 3, 6), stormMicros, shortLived::replaceDrafts);
         }
+if (compacted != null) { others.add(compacted); scatter(20, stormMicros, compacted::writeSome); }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -197,7 +200,8 @@ public final class Simulation {
         if (shortLived != null) {
             shortLived.verify();
         }
-        if (copies != null) {
+        if (compacted != null) { compacted.verify(); }
+if (copies != null) {
             copies.verify();
         }
         cluster.verify();

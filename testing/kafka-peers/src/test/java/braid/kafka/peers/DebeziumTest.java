@@ -121,11 +121,7 @@ class DebeziumTest extends Captures {
         awaitTheSlot();
     }
 
-    private void awaitTheSlot() throws Exception {
-        String slot =
-                "select 1 from pg_replication_slots where slot_name = 'debezium' and confirmed_flush_lsn is not null";
-        await("the slot", () -> !postgres.query(slot).isEmpty());
-    }
+    
 
     private List<String> eventsOf(int id) {
         return events.stream().filter(event -> event.startsWith(id + " ")).toList();

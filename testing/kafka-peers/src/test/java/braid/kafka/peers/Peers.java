@@ -1,5 +1,7 @@
 package braid.kafka.peers;
 
+import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -64,7 +66,9 @@ abstract class Peers {
         }
     }
 
-    @BeforeEach
+    record Broker(String address, Program program) {}
+
+@BeforeEach
     void startCluster() {
         nodes = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3));
         braid = BraidClient.builder().servers(nodes.servers()).timeout(PATIENCE).build();
@@ -111,6 +115,65 @@ abstract class Peers {
         return program;
     }
 
+    /** Starts a broker of Apache Kafka. */
+Broker startKafka(String... lines) throws IOException, InterruptedException {
+        String broker = "127.0.0.1:" + freePort();
+        String controller = "127.0.0.1:" + freePort();
+        Path settings = Files.writeString(
+                folder.resolve("kafka.properties"),
+                """
+                node.id = 0
+                process.roles = broker,controller
+                listeners = PLAINTEXT://%s,CONTROLLER://%s
+                controller.listener.names = CONTROLLER
+                controller.quorum.voters = 0@%s
+                log.dirs = kafka
+                log.cleaner.dedupe.buffer.size = 2000000
+                offsets.topic.num.partitions = 1
+                offsets.topic.replication.factor = 1
+                group.initial.rebalance.delay.ms = 0
+                """.formatted(broker, controller, controller) + String.join("\n", lines));
+        Program format = start(
+                java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + settings));
+        assertThat(format.process().waitFor()).as(format.output()).isZero();
+        return new Broker(broker, start(java("kafka.Kafka", settings.toString())));
+    }
+
+    /** Reads a topic from its beginning to its present end, and returns each key's value. */
+    static Map<String, String> stateOf(String servers, String topic) throws Exception {
+        Map<String, String> state = new TreeMap<>();
+        try (var consumer = consumerOf(servers, topic)) {
+            Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
+            await("the end of " + topic, () -> {
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(record -> state.compute(record.key(), (key, earlier) -> record.value()));
+                return ends.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+            });
+        }
+        return state;
+    }
+
+    static void createTopic(String servers, String name, int partitions, Map<String, String> settings)
+            throws Exception {
+        try (Admin admin = adminOf(servers)) {
+            admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
+                    .all()
+                    .get();
+        }
+    }
+
+    static Admin adminOf(String servers) {
+        return Admin.create(Map.of("bootstrap.servers", servers));
+    }
+
+    /** A Kafka broker that is still making a partition can refuse a first batch, take the second, and then never the first. */
+    static KafkaProducer<String, String> producerOf(String servers) {
+        return new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", servers, "max.in.flight.requests.per.connection", 1),
+                new StringSerializer(),
+                new StringSerializer());
+    }
+
     /** Returns a consumer at the beginning of each partition of a topic. */
     static KafkaConsumer<String, String> consumerOf(String servers, String topic) {
         var consumer = new KafkaConsumer<>(
@@ -130,7 +193,7 @@ abstract class Peers {
     }
 
     void createTopics(int partitions, String... names) throws Exception {
-        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafkaServers()))) {
+        try (Admin admin = adminOf(kafkaServers())) {
             for (String name : names) {
                 admin.createTopics(List.of(new NewTopic(name, partitions, (short) 3)))
                         .all()
@@ -181,7 +244,7 @@ abstract class Peers {
         setRetention(Duration.ofDays(1));
     }
 
-    private void setRetention(Duration retention) {
+    void setRetention(Duration retention) {
         braid.await(braid.admin().changeSettings(braid.await(braid.admin().previewSettings(retention, null, null))));
     }
 }

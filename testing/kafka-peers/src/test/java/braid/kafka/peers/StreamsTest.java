@@ -1,5 +1,10 @@
 package braid.kafka.peers;
 
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.link.Futures;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -107,15 +112,41 @@ class StreamsTest extends Peers {
         assertThat(counted).hasValue(sales);
     }
 
-    /** Retention would remove parts of a changelog, and the state that was restored from it would be wrong. */
-    @Test
-    void stateThatNeedsACompactedChangelogStopsTheApplicationWithTheReason() throws Exception {
-        createTopics(6, "orders");
+    /** The changelogs of joins and windows expire like this one. */
+@Test
+void anInstanceWhosePlaceInAChangelogHasExpiredRebuildsItsStore() throws Exception {
+createTopics(1, "orders");
+assertThat(countAnOrderIn("first")).isEqualTo(1);
+assertThat(countAnOrderIn("second")).isEqualTo(2);
+Feed changelog = braid.await(braid.describe("shop-counts-changelog"));
+setRetention(Duration.ofSeconds(2));
+var secondRecord = new ReadCompacted(changelog.id(), 0, 1);
+await("the expiry", () -> braid.call(secondRecord).handle((page, refusal) -> page == null && Futures.isRefusal(refusal, ErrorCode.CURSOR_EXPIRED)).join());
+setRetention(Duration.ofDays(1));
+assertThat(countAnOrderIn("second")).isEqualTo(3);
+assertThat(countAnOrderIn("first")).isEqualTo(4);
+}
+
+private long countAnOrderIn(String stateFolder) throws Exception {
+        CompletableFuture<Long> count = new CompletableFuture<>();
         StreamsBuilder builder = new StreamsBuilder();
-        builder.stream("orders").groupByKey().count(Materialized.as(Stores.inMemoryKeyValueStore("counts")));
-        assertThat(failureOf(builder))
-                .hasStackTraceContaining("shop-counts-changelog")
-                .hasStackTraceContaining("compact");
+        builder.<String, String>stream("orders")
+                .groupByKey()
+                .count(Materialized.<String, Long>as(Stores.persistentKeyValueStore("counts"))
+                        .withLoggingEnabled(Map.of("cleanup.policy", "compact,delete"))
+                        .withCachingDisabled())
+                .toStream()
+                .foreach((key, orders) -> count.complete(orders));
+        try (KafkaStreams streams = streams(builder.build(), stateFolder);
+                var producer = producer()) {
+            streams.setUncaughtExceptionHandler(failure -> {
+                count.completeExceptionally(failure);
+                return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
+            });
+            producer.send(new ProducerRecord<>("orders", "key", "order")).get();
+            streams.start();
+            return count.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        }
     }
 
     /** A global table has no changelog, and nor has one that is optimized to use its source. */
@@ -163,7 +194,9 @@ class StreamsTest extends Peers {
                         .withCachingDisabled());
     }
 
-    private KafkaStreams streams(Topology topology) {
+    private KafkaStreams streams(Topology topology) { return streams(topology, "state"); }
+
+private KafkaStreams streams(Topology topology, String stateFolder) {
         return new KafkaStreams(
                 topology,
                 new StreamsConfig(Map.of(
@@ -172,7 +205,7 @@ class StreamsTest extends Peers {
                         "bootstrap.servers",
                         kafkaServers(),
                         "state.dir",
-                        folder.resolve("state").toString(),
+                        folder.resolve(stateFolder).toString(), "group.instance.id", "only",
                         "default.key.serde",
                         Serdes.StringSerde.class,
                         "default.value.serde",

@@ -1,0 +1,134 @@
+package braid.compaction;
+
+import braid.compaction.TableValues.Gap;
+import braid.catalog.Catalog;
+import braid.catalog.Schema;
+import braid.compaction.CompactionProtocol.FindLastValue;
+import braid.compaction.CompactionProtocol.FindValueStart;
+import braid.compaction.CompactionProtocol.ReadValueLog;
+import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.CompactionProtocol.ValueSequence;
+import braid.compaction.TableValues.Listing;
+import braid.latest.SnapshotScan;
+import braid.latest.ValueFile;
+import braid.model.BraidException;
+import braid.model.CompactionRules;
+import braid.model.ErrorCode;
+import braid.model.PartitionIds;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A shard leader's part in compacted topics: it reads a partition's latest values as the log that comes before its history. */
+final class ValueLogService {
+    private final Catalog catalog;
+    private final ValueReader reader;
+
+    private ValueLogService(Catalog catalog, ValueReader reader) {
+        this.catalog = catalog;
+        this.reader = reader;
+    }
+
+    static void start(Catalog catalog, Shards shards, ValueReader reader) {
+        ValueLogService service = new ValueLogService(catalog, reader);
+        shards.serve(ReadValueLog.class, service::read);
+        shards.serve(FindValueStart.class, service::findStart);
+        shards.serve(FindLastValue.class, service::findLast);
+    }
+
+    private CompletableFuture<SnapshotRows> read(Shard shard, ReadValueLog request) {
+        Position after = request.after();
+        return withValues(shard, after.partition(), after.stamp(), values -> {
+            long start = startOf(values, after.partition());
+            if (after.sequence() < start) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "Offset %d has passed retention; the oldest kept is %d.".formatted(after.sequence(), start));
+            }
+            requireNoLoss(values);
+            return reader.read(
+                    shard,
+                    new SnapshotScan.Query(
+                            filesThrough(values, after.stamp()), after, after.partition() + 1, List.of(), true));
+        });
+    }
+
+    private CompletableFuture<ValueSequence> findStart(Shard shard, FindValueStart request) {
+        return withValues(shard, request.partition(), request.through(), values -> {
+            CompactionRules rules = values.compaction(catalog);
+            long start = startOf(values, request.partition());
+            long lapsed = rules == null || !request.isLasting() || catalog.get(Schema.DOUBT, "") != null
+                    ? Stamps.NONE
+                    : values.ages().lapsedThrough(rules);
+            return lastThrough(values, request.partition(), lapsed)
+                    .thenApply(last -> new ValueSequence(Math.max(start, last)));
+        });
+    }
+
+    private CompletableFuture<ValueSequence> findLast(Shard shard, FindLastValue request) {
+        return withValues(
+                shard,
+                request.partition(),
+                request.through(),
+                values -> lastThrough(values, request.partition(), request.through())
+                        .thenApply(ValueSequence::new));
+    }
+
+    /** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
+    private <T> CompletableFuture<T> withValues(
+            Shard shard, long partition, long through, Function<TableValues, CompletableFuture<T>> read) {
+        TableValues values = new TableValues(shard, PartitionIds.table(partition));
+        requireServing(values);
+        return reader.awaitFlush(values, through)
+                .thenCompose(waited -> reader.inTurn(() -> {
+                    requireServing(values);
+                    if (shard.closedStamp() < through || !values.reach(through)) {
+                        throw new BraidException(
+                                ErrorCode.BUSY,
+                                "Shard " + shard.id() + " does not have the partition's latest values yet.");
+                    }
+                    return read.apply(values);
+                }));
+    }
+
+    private void requireServing(TableValues values) {
+        values.shard().span().requireReaching(Long.MAX_VALUE);
+        if (values.compaction(catalog) == null || values.areDiscarded(catalog)) {
+            throw new BraidException(
+                    ErrorCode.BUSY, "The cleanup.policy of topic " + values.nameIn(catalog) + " is being changed.");
+        }
+    }
+
+    private void requireNoLoss(TableValues values) {
+        Gap gap = values.unacceptedGap(catalog);
+        if (gap != null && gap.isLoss()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Compacted topic %s has lost records from up to %s, as a forced recovery or a restore can cause. Write every key again,"
+                                    + " or do without, and then run 'braid table set %1$s --keep latest --complete'.")
+                            .formatted(values.nameIn(catalog), catalog.dates().timeOf(gap.through())));
+        }
+    }
+
+    private CompletableFuture<Long> lastThrough(TableValues values, long partition, long stamp) {
+        List<ValueFile> files = filesThrough(values, stamp);
+        return files.isEmpty()
+                ? CompletableFuture.completedFuture(0L)
+                : reader.scan(values.shard(), partition + 1, scan -> scan.lastSequenceThrough(files, partition, stamp));
+    }
+
+    private static long startOf(TableValues values, long partition) {
+        Listing listing = values.listing();
+        return listing == null ? 0 : listing.startOf(partition);
+    }
+
+    private static List<ValueFile> filesThrough(TableValues values, long stamp) {
+        return values.files().stream()
+                .filter(file -> file.firstStamp() <= stamp)
+                .toList();
+    }
+}

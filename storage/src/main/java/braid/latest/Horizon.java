@@ -1,0 +1,19 @@
+package braid.latest;
+
+import braid.model.Stamps;
+
+/**
+ * What a rewrite of all of a table's files gives up for its age.
+ *
+ * @param tombstonesThrough the stamp up to which a delete goes together with its key's earlier values
+ * @param valuesThrough the stamp up to which every row goes
+ */
+public record Horizon(long tombstonesThrough, long valuesThrough) {
+    /** For a table whose readers need no deletes, as those of snapshots do not. */
+    public static final Horizon OF_SNAPSHOTS = new Horizon(Long.MAX_VALUE - 1, Stamps.NONE);
+
+    /** Returns whether a file has a row that is to go. */
+    public boolean hasPassedSomeOf(ValueFile file) {
+        return file.firstTombstone() <= tombstonesThrough || file.firstStamp() <= valuesThrough;
+    }
+}
