@@ -114,6 +114,7 @@ final class CompactedTopicsTest extends Story {
         restore(backUp(), Duration.ZERO);
         Admin admin = cluster.operator.admin();
         world.await(admin.previewSettings(Duration.ofDays(1), null, null).thenCompose(admin::changeSettings));
+        world.await(admin.acceptNewGroups());
         long later = world.await(new SimKafkaClient(cluster, cluster.operatorHost)
                         .producePlainly(CompactedTopic.NAME, List.of("c")))
                 .baseOffset();

@@ -50,12 +50,14 @@ changeAndCompare(2);
 nodes.start(0);
 connect.kill();
 workers.clear();
+Map<String, String> positions = stateOf(kafkaServers(), "connect-offsets");
 expireEverything();
 braid.await(braid.admin().awaitReady());
 nodes.kill(1);
+assertThat(stateOf(kafkaServers(), "connect-offsets")).isNotEmpty().isEqualTo(positions);
 startWorker();
 changeAndCompare(3);
-assertThat(connect.output()).contains("Found previous partition offset");
+
 }
 
 /** Each comparison is that of a new team, which reads the topic from its beginning. */
