@@ -14,7 +14,6 @@ import braid.shard.ShardProtocol.CountMatching;
 import braid.shard.ShardProtocol.Stretch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +54,6 @@ final class Stretches {
             }
         }
         return ahead;
-    }
-
-    /** Returns the shards from which a stream has its changes now. */
-    Set<Integer> shardsOf(Feed feed, int stream, ShardMap map) {
-        return sharesOf(feed).of(stream, feed.layout(), map).keySet();
     }
 
     private StreamShares sharesOf(Feed feed) {
