@@ -1,5 +1,7 @@
 package braid.monitor;
 
+import braid.model.CompactionRules;
+import braid.catalog.Keeping;
 import braid.catalog.Catalog;
 import braid.catalog.RetentionRules;
 import braid.model.Feed;
