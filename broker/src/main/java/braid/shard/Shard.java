@@ -57,7 +57,8 @@ public final class Shard implements StateMachine {
             ProducerStates.Saved sessions,
             List<Registers.Register> registers,
             LogMarks.@Nullable Saved marks,
-            @Nullable EraStart eraStart) {}
+            @Nullable EraStart eraStart,
+            List<EraStart> earlierEras) {}
 
     /** The next entry, whose changes are in the logs and whose other effects are still to come. Changes after the shard's end are void. */
     private record Prepared(@Nullable Command command, Sequencer sequencer, boolean isVoid) {}
@@ -72,10 +73,11 @@ public final class Shard implements StateMachine {
     private final Proposer proposer;
     private final MergerSubscriptions watches;
     private final ShardSpan span;
+    private final WriteSampler sampler;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
-    private EraStart eraStart = EraStart.NONE;
+    private LoggedEras eras = LoggedEras.NONE;
     private Dates inherited = Dates.NONE;
     private Dates inheritedFrom = Dates.NONE;
     private @Nullable Prepared prepared;
@@ -101,6 +103,7 @@ public final class Shard implements StateMachine {
         this.context = shards.context;
         this.replica = replica;
         this.span = new ShardSpan(replica.shard(), context.catalog());
+        this.sampler = new WriteSampler(context);
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.room = new ReplicaRoom(shards, logs);
@@ -132,6 +135,10 @@ public final class Shard implements StateMachine {
 
     public ShardSpan span() {
         return span;
+    }
+
+    public WriteSampler sampler() {
+        return sampler;
     }
 
     public LogMarks marks() {
@@ -384,8 +391,8 @@ public final class Shard implements StateMachine {
         return shards.writerRoom;
     }
 
-    EraStart eraStart() {
-        return eraStart;
+    LoggedEras eras() {
+        return eras;
     }
 
     /** Returns what gives this shard's changes their times. */
@@ -448,6 +455,7 @@ public final class Shard implements StateMachine {
             if (block.marks() != null) {
                 block.marks().apply(registers, entry.stamp(), sequencer.sequencesOf(0));
             }
+            sampler.onWritten(block.pieces());
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if (watches.size() > 0) {
                 context.counters().tracer().mark(Point.APPLIED, id(), entry.stamp());
@@ -553,7 +561,7 @@ public final class Shard implements StateMachine {
             sessions.forgetByCountOnly();
             holdIfUnrecorded();
         }
-        eraStart = eraStart.after(entry);
+        eras = eras.after(entry);
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
     }
@@ -649,9 +657,9 @@ public final class Shard implements StateMachine {
         ProducerStates.Saved savedSessions = sessions.toCheckpoint();
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
-        EraStart savedEraStart = eraStart;
-        Function<Manifest, Saved> toSave =
-                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEraStart);
+        LoggedEras savedEras = eras;
+        Function<Manifest, Saved> toSave = manifest -> new Saved(
+                manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEras.last(), savedEras.earlier());
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(
@@ -698,7 +706,7 @@ public final class Shard implements StateMachine {
         span.load(registers);
         marks = new LogMarks(saved.marks);
         inheritDates();
-        eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;
+        eras = saved.eraStart == null ? LoggedEras.NONE : new LoggedEras(saved.earlierEras, saved.eraStart);
         held = lacksRecord();
         closedStamp = checkpoint.stamp();
         checkpointedStamp = checkpoint.stamp();
