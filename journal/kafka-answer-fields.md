@@ -165,10 +165,18 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | DescribeConfigs | 1-4 | `results.error_message` | The cause of an error. |
 | DescribeConfigs | 1-4 | `results.resource_type`, `results.resource_name` | As in the request. |
 | DescribeConfigs | 1-4 | `results.configs.name`, `results.configs.value` | What Braid does, in Kafka's words. **`min.insync.replicas` was 2 on one node too**, and is a majority of the copies. **`retention.bytes` was -1 under a size limit**, and is left out there. `max.message.bytes` is Kafka's default, and some larger batches pass too. A broker has none of Kafka's settings. |
-| DescribeConfigs | 1-4 | `results.configs.read_only`, `results.configs.config_source`, `results.configs.is_sensitive` | Read-only defaults, none secret. |
+| DescribeConfigs | 1-4 | `results.configs.read_only`, `results.configs.config_source`, `results.configs.is_sensitive` | A topic's can be altered, and are its own only where a client gave them. A broker's are read-only. None is secret. |
 | DescribeConfigs | 1-4 | `results.configs.synonyms.name`, `results.configs.synonyms.value`, `results.configs.synonyms.source` | No entries: no other setting gives the value. |
 | DescribeConfigs | 3-4 | `results.configs.config_type` | **Was "unknown".** Kafka's type for the setting. |
 | DescribeConfigs | 3-4 | `results.configs.documentation` | Null: none. |
+| AlterConfigs | 0-2 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| AlterConfigs | 0-2 | `responses.error_code` | The outcome. |
+| AlterConfigs | 0-2 | `responses.error_message` | The cause of an error. |
+| AlterConfigs | 0-2 | `responses.resource_type`, `responses.resource_name` | As in the request. |
+| IncrementalAlterConfigs | 0-1 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| IncrementalAlterConfigs | 0-1 | `responses.error_code` | The outcome. |
+| IncrementalAlterConfigs | 0-1 | `responses.error_message` | The cause of an error. |
+| IncrementalAlterConfigs | 0-1 | `responses.resource_type`, `responses.resource_name` | As in the request. |
 | SaslAuthenticate | 0-2 | `error_code` | The outcome. |
 | SaslAuthenticate | 0-2 | `error_message` | The cause of an error. |
 | SaslAuthenticate | 0-2 | `auth_bytes` | Empty, as PLAIN has no reply. |
