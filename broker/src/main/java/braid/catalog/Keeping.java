@@ -1,13 +1,13 @@
 package braid.catalog;
 
-import java.util.stream.Collectors;
-import braid.model.CompactionRules;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import braid.model.BraidException;
+import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a table keeps each key's latest value beyond retention. Its three numbers are the tickets of operators' requests, or 0.
@@ -17,7 +17,13 @@ import java.util.List;
  * @param accepted of the last that took the values for the whole table, though changes had been trimmed before they were kept
  * @param compaction set if its Kafka topic is compacted
  */
-public record Keeping(int table, boolean latest, long changed, long discarded, long accepted, @Nullable CompactionRules compaction) {
+public record Keeping(
+        int table,
+        boolean latest,
+        long changed,
+        long discarded,
+        long accepted,
+        @Nullable CompactionRules compaction) {
     /** By table id. A table that has never kept its latest values has none. */
     public static final Kind<Keeping> KIND = new Kind<>("keep/", Keeping.class);
 
@@ -40,11 +46,14 @@ public record Keeping(int table, boolean latest, long changed, long discarded, l
     }
 
     /** Returns the ids of the tables whose topics are compacted. */
-public static Set<Integer> compactedIn(Catalog catalog) {
-return catalog.all(KIND, "").stream().filter(each -> each.compaction != null).map(Keeping::table).collect(Collectors.toUnmodifiableSet());
-}
+    public static Set<Integer> compactedIn(Catalog catalog) {
+        return catalog.all(KIND, "").stream()
+                .filter(each -> each.compaction != null)
+                .map(Keeping::table)
+                .collect(Collectors.toUnmodifiableSet());
+    }
 
-/** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
+    /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
     public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {
         return reason.code() != ErrorCode.CURSOR_EXPIRED
                         || !feed.tables().stream().allMatch(table -> of(catalog, table.id()).latest)

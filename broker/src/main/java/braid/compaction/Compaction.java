@@ -21,7 +21,7 @@ public final class Compaction {
         Compactor compactor = new Compactor(context, shards, folder);
         ValueReader reader = new ValueReader(context, shards, folder, compactor);
         new SnapshotService(context, shards, reader, compactor).start();
-ValueLogService.start(context.catalog(), shards, reader);
+        ValueLogService.start(context.catalog(), shards, reader);
 
         context.loop().every(ROUND_MICROS, () -> {
             reconciler.round();

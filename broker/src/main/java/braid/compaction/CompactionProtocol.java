@@ -79,13 +79,14 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * @param discarded the {@link braid.catalog.Keeping#discarded} that the successor knows
      * @param isOfLog whether the topic is compacted, so that deletes and stamps are wanted too
      */
-@Tag(1510) public record ExportValues(int shard, long discarded, Position after, long endPartition, boolean isOfLog)
+    @Tag(1510)
+    public record ExportValues(int shard, long discarded, Position after, long endPartition, boolean isOfLog)
             implements ToShard<ExportedValues> {}
 
     @Tag(1511)
-public record ExportedValues(SnapshotRows rows, Legacy legacy) implements Message {}
+    public record ExportedValues(SnapshotRows rows, Legacy legacy) implements Message {}
 
-/** What a successor inherits besides the rows. See {@link TableValues.Listing}. */
+    /** What a successor inherits besides the rows. See {@link TableValues.Listing}. */
     public record Legacy(TableValues.@Nullable Gap gap, List<Position> expired, ValueAges ages) {}
 
     @Tag(1512)
@@ -95,7 +96,7 @@ public record ExportedValues(SnapshotRows rows, Legacy legacy) implements Messag
     @Tag(1513)
     public record ImportState(boolean isDone, boolean hasTrimmedSince, boolean hasHistory) implements Message {}
 
-/** Asks for the next rows of a compacted topic's partition, as a log that ends with the position's stamp. */
+    /** Asks for the next rows of a compacted topic's partition, as a log that ends with the position's stamp. */
     @Tag(1755)
     public record ReadValueLog(int shard, Position after) implements ToShard<SnapshotRows> {}
 

@@ -63,7 +63,7 @@ final class Compactor {
     private final ValueHandover handover;
 
     private final Rewriter rewriter;
-private final ValueAging aging;
+    private final ValueAging aging;
 
     private final Map<Shard, Trigger> seen = new HashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
@@ -81,8 +81,8 @@ private final ValueAging aging;
         this.folder = folder;
         this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
         this.rewriter = new Rewriter(context, folder, handover);
-this.aging = new ValueAging(context, this::isLed);
-shards.serve(
+        this.aging = new ValueAging(context, this::isLed);
+        shards.serve(
                 ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
         context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
@@ -103,7 +103,7 @@ shards.serve(
         List<TableValues> tables = List.copyOf(due);
         due.clear();
         tables.forEach(this::review);
-aging.round();
+        aging.round();
 
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }
@@ -165,7 +165,7 @@ aging.round();
         }
 
         aging.review(values);
-incomplete.remove(values);
+        incomplete.remove(values);
         if (values.unacceptedGap(context.catalog()) != null) {
             incomplete.add(values);
         }
@@ -202,7 +202,9 @@ incomplete.remove(values);
         } else if (lane == Lane.SECOND_MERGE) {
             return List.of();
         }
-        return !nextErasureAt.containsKey(values) && MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog())) ? files
+        return !nextErasureAt.containsKey(values)
+                        && MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog()))
+                ? files
                 : MergePolicy.bySize(files);
     }
 

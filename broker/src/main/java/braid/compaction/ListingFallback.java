@@ -1,12 +1,12 @@
 package braid.compaction;
 
-import braid.compaction.TableValues.Gap;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
 import braid.compaction.CompactionProtocol.FindFallback;
 import braid.compaction.CompactionProtocol.FoundFallback;
 import braid.compaction.CompactionProtocol.NotedListing;
+import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Lane;
 import braid.compaction.TableValues.Listing;
 import braid.latest.ValueFile;
@@ -123,7 +123,8 @@ final class ListingFallback {
                                 new Gap(
                                         lost.through(),
                                         Keeping.of(context.catalog(), values.table())
-                                                .accepted()), lost.expired())));
+                                                .accepted()),
+                                lost.expired())));
     }
 
     private List<ValueFile> here(Listing listing) {

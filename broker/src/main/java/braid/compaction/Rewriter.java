@@ -1,12 +1,12 @@
 package braid.compaction;
 
-import braid.compaction.TableValues.Gap;
-import braid.compaction.CompactionProtocol.Legacy;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.CopyValueFile;
+import braid.compaction.CompactionProtocol.Legacy;
+import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Lane;
 import braid.compaction.TableValues.Listing;
 import braid.config.NodeConfig;
@@ -110,7 +110,7 @@ final class Rewriter {
             long[] through = {values.through()};
 
             List<Position> expired = new ArrayList<>();
-LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
+            LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
             return inTurn(claim, () -> {
                         List<Piece> pieces = new ArrayList<>();
                         return readLog(claim, pieces).thenCompose(read -> {
@@ -118,14 +118,16 @@ LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
                             return make(
                                     claim,
                                     values.files().isEmpty(),
-                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate), expired);
+                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate),
+                                    expired);
                         });
                     })
                     .thenCompose(made -> list(
                             claim,
                             made,
                             listing -> withKeyless(listing, values, keyless.get())
-                                    .replacing(List.of(), made.orElse(null), through[0]).withExpired(expired)))
+                                    .replacing(List.of(), made.orElse(null), through[0])
+                                    .withExpired(expired)))
                     .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
                             : CompletableFuture.failedFuture(error));
@@ -142,7 +144,15 @@ LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
             boolean isOldest = inputs.size() == values.files().size();
 
             List<Position> expired = new ArrayList<>();
-return inTurn(claim, () -> make(claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys), expired)).thenCompose(made -> list(claim, made, listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE).withExpired(expired)));
+            return inTurn(
+                            claim,
+                            () -> make(
+                                    claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys), expired))
+                    .thenCompose(made -> list(
+                            claim,
+                            made,
+                            listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)
+                                    .withExpired(expired)));
         });
     }
 
@@ -203,18 +213,23 @@ return inTurn(claim, () -> make(claim, isOldest, (target, keys) -> Rewrite.ofFil
     }
 
     /** Makes a file, and adds to a list what has {@linkplain Rewrite#expired expired}. */
-private CompletableFuture<Optional<ValueFile>> make(Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin, List<Position> expired) {
+    private CompletableFuture<Optional<ValueFile>> make(
+            Claim claim,
+            boolean isOldest,
+            BiFunction<Rewrite.Target, KeyTable, Rewrite> begin,
+            List<Position> expired) {
         claim.requireHeld();
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
-        Rewrite.Target target = new Rewrite.Target(folder.disk(), claim.name, claim.values.points(), isOldest, claim.values.horizon(context.catalog()));
+        Rewrite.Target target = new Rewrite.Target(
+                folder.disk(), claim.name, claim.values.points(), isOldest, claim.values.horizon(context.catalog()));
         CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
                             return worker.submit(rewrite::step);
                         })
                         .thenAccept(done -> expired.addAll(rewrite.expired()))
-.thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
+                        .thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
         return folder.track(claim.name, worker, made, Optional::isPresent);
     }
 
@@ -244,18 +259,22 @@ private CompletableFuture<Optional<ValueFile>> make(Claim claim, boolean isOldes
         return folder.track(
                         claim.name,
                         worker,
-                        fetched.thenCompose(legacy -> inheritAges(claim.values, legacy)).thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
+                        fetched.thenCompose(legacy -> inheritAges(claim.values, legacy))
+                                .thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
                         Optional::isPresent)
                 .thenCompose(made -> list(
                         claim,
                         made,
                         listing -> new Listing(
-                                made.stream().toList(),
-                                through,
-                                listing.discarded(),
-                                fetched.join().gap(), List.of()).withExpired(fetched.join().expired()))); }
+                                        made.stream().toList(),
+                                        through,
+                                        listing.discarded(),
+                                        fetched.join().gap(),
+                                        List.of())
+                                .withExpired(fetched.join().expired())));
+    }
 
-private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {
+    private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {
         return legacy.ages().equals(ValueAges.NONE)
                 ? CompletableFuture.completedFuture(null)
                 : values.update(() -> List.of(values.toSet(legacy.ages())), context.loop());
@@ -264,13 +283,18 @@ private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {
     /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
     private CompletableFuture<Long> noteGap(Claim claim, long lost) {
         TableValues values = claim.values;
-        return values.lastChangesThrough(lost, context.catalog()).thenCompose(expired -> list(claim, Optional.empty(), listing -> { Gap before = listing.gap();
-            boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
-            long accepted = !isAtStart
-                    ? Keeping.of(context.catalog(), values.table()).accepted()
-                    : before == null ? 0 : before.accepted();
-            boolean isFirst = isAtStart && listing.files().isEmpty() && (before == null || !before.isLoss());
-return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted, false, !isFirst)).withExpired(isFirst ? expired : List.of()); }));
+        return values.lastChangesThrough(lost, context.catalog())
+                .thenCompose(expired -> list(claim, Optional.empty(), listing -> {
+                    Gap before = listing.gap();
+                    boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
+                    long accepted = !isAtStart
+                            ? Keeping.of(context.catalog(), values.table()).accepted()
+                            : before == null ? 0 : before.accepted();
+                    boolean isFirst = isAtStart && listing.files().isEmpty() && (before == null || !before.isLoss());
+                    return listing.replacing(List.of(), null, lost)
+                            .with(new Gap(lost, accepted, false, !isFirst))
+                            .withExpired(isFirst ? expired : List.of());
+                }));
     }
 
     private CompletableFuture<Long> list(Claim claim, Optional<ValueFile> made, UnaryOperator<Listing> change) {
@@ -290,7 +314,9 @@ return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted, fal
                     Listing first = new Listing(
                             List.of(),
                             Stamps.NONE,
-                            Keeping.of(context.catalog(), values.table()).discarded(), null, List.of());
+                            Keeping.of(context.catalog(), values.table()).discarded(),
+                            null,
+                            List.of());
                     return List.of(
                             values.toSet(change.apply(Objects.requireNonNullElse(values.listing(), first))),
                             values.toRelease(claim.lane, claim.name.claim()));

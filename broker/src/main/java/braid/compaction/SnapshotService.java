@@ -1,19 +1,19 @@
 package braid.compaction;
 
-import braid.compaction.CompactionProtocol.ExportValues;
-import braid.compaction.CompactionProtocol.ExportedValues;
-import braid.compaction.TableValues.Gap;
-import braid.compaction.CompactionProtocol.Legacy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
+import braid.compaction.CompactionProtocol.ExportValues;
+import braid.compaction.CompactionProtocol.ExportedValues;
+import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.compaction.CompactionProtocol.ReserveSnapshot;
 import braid.compaction.CompactionProtocol.SnapshotReserved;
 import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
@@ -174,8 +174,18 @@ final class SnapshotService {
                                     Keeping.of(context.catalog(), values.table())
                                             .accepted())
                             : listing == null ? null : listing.gap();
-                    Legacy legacy = new Legacy(gap, listing == null ? List.of() : listing.expired(), values.ages().through(end));
-return reader.read(shard, new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), List.of(), request.isOfLog()))
+                    Legacy legacy = new Legacy(
+                            gap,
+                            listing == null ? List.of() : listing.expired(),
+                            values.ages().through(end));
+                    return reader.read(
+                                    shard,
+                                    new SnapshotScan.Query(
+                                            values.files(),
+                                            request.after(),
+                                            request.endPartition(),
+                                            List.of(),
+                                            request.isOfLog()))
                             .thenApply(rows -> new ExportedValues(rows, legacy));
                 }));
     }

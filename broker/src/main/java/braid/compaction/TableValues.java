@@ -1,27 +1,24 @@
 package braid.compaction;
 
-import braid.model.CompactionRules;
-import braid.latest.Horizon;
-import java.util.stream.IntStream;
-import braid.model.Limits;
-import java.util.stream.LongStream;
-import braid.model.PartitionIds;
-import braid.model.Position;
-import braid.catalog.Schema;
-import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
+import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.RequireValues;
 import braid.history.StoredFile;
 import braid.host.Loop;
+import braid.latest.Horizon;
 import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
+import braid.model.CompactionRules;
 import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.Position;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
@@ -38,11 +35,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,16 +72,18 @@ public record TableValues(Shard shard, int table) {
             List<ValueFile> files,
             long through,
             long discarded,
-            @Nullable Gap gap, List<Position> expired) {
+            @Nullable Gap gap,
+            List<Position> expired) {
         /** Returns whether this is what an ended shard lists once its successors have taken over. It never compacts the table again. */
         boolean isReleased() {
             return through == Long.MAX_VALUE;
         }
 
         Listing with(Gap newer) {
-            return new Listing(files, through, discarded, newer, expired); }
+            return new Listing(files, through, discarded, newer, expired);
+        }
 
-Listing withExpired(List<Position> more) {
+        Listing withExpired(List<Position> more) {
             SortedMap<Long, Position> last = new TreeMap<>();
             Stream.concat(expired.stream(), more.stream()).sorted().forEach(each -> last.put(each.partition(), each));
             return new Listing(files, through, discarded, gap, List.copyOf(last.values()));
@@ -114,7 +116,7 @@ Listing withExpired(List<Position> more) {
      * @param isKeyless whether the stamp is instead that of the first record without a key. Such a record may concern any keys, as Debezium's TRUNCATE does
      * @param isLoss whether values are missing that had been kept, so that a compacted topic cannot be read either
      */
-public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss) {
+    public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss) {
         Gap(long through, long accepted) {
             this(through, accepted, false, true);
         }
@@ -127,7 +129,9 @@ public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss
             boolean areKeyless = isKeyless && other.isKeyless;
             return new Gap(
                     areKeyless ? Math.min(through, other.through) : Math.max(through, other.through),
-                    accepted, areKeyless, isLoss || other.isLoss);
+                    accepted,
+                    areKeyless,
+                    isLoss || other.isLoss);
         }
     }
 
@@ -284,15 +288,24 @@ public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss
     }
 
     /** Returns where each partition of a pinned table was at a stamp, unless it was empty. */
-CompletableFuture<List<Position>> lastChangesThrough(long stamp, Catalog catalog) {
-Table known = catalog.table(table);
-if (known == null || !known.pinned()) { return completedFuture(List.of()); }
-long first = PartitionIds.of(table, 0);
-return shard.logs().countThrough(partitions(), stamp, LongStream.range(first + 1, first + Limits.STREAMS).toArray())
-.thenApply(counts -> IntStream.range(0, counts.length).filter(i -> counts[i] > 0).mapToObj(i -> new Position(stamp, first + i, counts[i])).toList());
-}
+    CompletableFuture<List<Position>> lastChangesThrough(long stamp, Catalog catalog) {
+        Table known = catalog.table(table);
+        if (known == null || !known.pinned()) {
+            return completedFuture(List.of());
+        }
+        long first = PartitionIds.of(table, 0);
+        return shard.logs()
+                .countThrough(
+                        partitions(),
+                        stamp,
+                        LongStream.range(first + 1, first + Limits.STREAMS).toArray())
+                .thenApply(counts -> IntStream.range(0, counts.length)
+                        .filter(i -> counts[i] > 0)
+                        .mapToObj(i -> new Position(stamp, first + i, counts[i]))
+                        .toList());
+    }
 
-/**
+    /**
      * Returns the stamp below which snapshots are given up. One lasts until a later change of its table is trimmed. The trim point
      * alone would not do: a table without history is trimmed along with its neighbours, whatever its own retention.
      */

@@ -1,17 +1,16 @@
 package braid.compaction;
 
-import braid.compaction.CompactionProtocol.ExportValues;
-import braid.compaction.TableValues.Gap;
-import braid.compaction.CompactionProtocol.Legacy;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.RetentionRules;
+import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ImportState;
+import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadImportState;
+import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.host.Loop;
 import braid.latest.SnapshotPoints;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Passes latest values on when a {@link RangeMove} has ended a shard. A successor's first file of a table is a snapshot of its
@@ -63,8 +63,10 @@ final class ValueHandover {
                 && (listing != null || shard.logs().lastStampOf(values.table()) == 0);
         // A trim of files that have only other tables' changes says nothing of this table's retention.
         return values.lastTrimmed()
-                .thenApply(lastTrimmed ->
-                        new ImportState(isDone, lastTrimmed > values.inheritedThrough() || values.isReleased(), shard.logs().lastStampOf(values.table()) > lastTrimmed));
+                .thenApply(lastTrimmed -> new ImportState(
+                        isDone,
+                        lastTrimmed > values.inheritedThrough() || values.isReleased(),
+                        shard.logs().lastStampOf(values.table()) > lastTrimmed));
     }
 
     /**
@@ -77,22 +79,26 @@ final class ValueHandover {
             long discarded = Keeping.of(catalog, values.table()).discarded();
 
             boolean isOfLog = values.compaction(catalog) != null;
-List<Legacy> legacies = new ArrayList<>();
+            List<Legacy> legacies = new ArrayList<>();
             return Steps.repeat(loop, left, ArrayDeque::isEmpty, same -> {
                         Share share = left.remove();
-                        return leaders.call(new ExportValues(share.shard, discarded, share.after, share.endPartition, isOfLog))
+                        return leaders.call(new ExportValues(
+                                        share.shard, discarded, share.after, share.endPartition, isOfLog))
                                 .thenCompose(exported -> {
                                     Position reached = exported.rows().reached();
                                     if (reached != null) {
                                         left.addFirst(new Share(share.shard, reached, share.endPartition));
-                                    } else { legacies.add(exported.legacy());
+                                    } else {
+                                        legacies.add(exported.legacy());
                                     }
                                     return use.apply(exported.rows().pieces()).thenApply(used -> left);
                                 });
                     })
-                    .thenApply(all -> together(legacies)); }); }
+                    .thenApply(all -> together(legacies));
+        });
+    }
 
-private static Legacy together(List<Legacy> legacies) {
+    private static Legacy together(List<Legacy> legacies) {
         return new Legacy(
                 legacies.stream()
                         .flatMap(each -> Stream.ofNullable(each.gap()))

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.compaction.TableValues.Gap;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.FindLastValue;
@@ -8,6 +7,7 @@ import braid.compaction.CompactionProtocol.FindValueStart;
 import braid.compaction.CompactionProtocol.ReadValueLog;
 import braid.compaction.CompactionProtocol.SnapshotRows;
 import braid.compaction.CompactionProtocol.ValueSequence;
+import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.latest.SnapshotScan;
 import braid.latest.ValueFile;

@@ -283,9 +283,13 @@ final class LagMeter {
             return changes == 0
                     ? CompletableFuture.completedFuture(Lag.NONE)
                     : oldestAfter(place, Stamps.NONE, unprocessed)
-                            .thenCompose(oldest -> requireKept(oldest, partitionsOf(place, feed, map), unprocessed).exceptionallyCompose(error -> unlessCompacted(error, processed, place, feed)).thenApply(kept -> lagSince(oldest, changes))); }); }
+                            .thenCompose(oldest -> requireKept(oldest, partitionsOf(place, feed, map), unprocessed)
+                                    .exceptionallyCompose(error -> unlessCompacted(error, processed, place, feed))
+                                    .thenApply(kept -> lagSince(oldest, changes)));
+        });
+    }
 
-/** In a compacted topic, a consumer goes on where the history is gone. */
+    /** In a compacted topic, a consumer goes on where the history is gone. */
     private CompletableFuture<Long> unlessCompacted(Throwable error, long processed, Place place, Feed feed) {
         return Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && Keeping.isCompacted(context.catalog(), feed)
                 ? context.peers()
@@ -294,7 +298,7 @@ final class LagMeter {
                                 ? CompletableFuture.failedFuture(error)
                                 : CompletableFuture.completedFuture(0L))
                 : CompletableFuture.failedFuture(error);
-}
+    }
 
     /**
      * Refuses as the shards do if retention has removed an unprocessed change. An offset has no stamp, and the one that

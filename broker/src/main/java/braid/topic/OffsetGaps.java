@@ -1,6 +1,5 @@
 package braid.topic;
 
-import java.util.SortedMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog.Recovery;
@@ -11,6 +10,7 @@ import braid.protocol.Numbering.Gap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,12 +27,14 @@ record OffsetGaps(StreamCounts counts, EraStarts known, List<Recovery> recoverie
             }
         }
         SortedMap<Long, Gap> gaps = new TreeMap<>();
-return byEnd.isEmpty() ? completedFuture(gaps)
+        return byEnd.isEmpty()
+                ? completedFuture(gaps)
                 : trimmedThrough
                         .get()
                         .thenCompose(start -> Futures.all(byEnd.entrySet().stream()
                                 .filter(ended -> ended.getKey() >= start)
-                                .map(ended -> gapAt(ended.getKey(), ended.getValue()).thenAccept(found -> found.forEach(gap -> gaps.put(ended.getKey(), gap))))
+                                .map(ended -> gapAt(ended.getKey(), ended.getValue())
+                                        .thenAccept(found -> found.forEach(gap -> gaps.put(ended.getKey(), gap))))
                                 .toList()))
                         .thenApply(all -> gaps);
     }

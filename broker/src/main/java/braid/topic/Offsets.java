@@ -1,9 +1,5 @@
 package braid.topic;
 
-import braid.protocol.CompactedProtocol.CompactedPage;
-import org.jspecify.annotations.Nullable;
-import braid.protocol.CompactedProtocol.ReadCompacted;
-import java.util.function.Supplier;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -28,6 +24,8 @@ import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.protocol.CompactedProtocol.CompactedPage;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
@@ -53,6 +51,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of one stream of a feed's first layout. The offset at the end of a stamp is the sum of the partitions'
@@ -78,11 +78,11 @@ final class Offsets {
     private final ShardMap map;
     private final StreamCounts counts;
 
-/** Null unless the topic is compacted. */
-private final @Nullable ValueLog values;
+    /** Null unless the topic is compacted. */
+    private final @Nullable ValueLog values;
 
-/** A compacted topic has its records up to its last gap from its latest values, as if that history were trimmed. */
-private long historyAfter = Stamps.NONE;
+    /** A compacted topic has its records up to its last gap from its latest values, as if that history were trimmed. */
+    private long historyAfter = Stamps.NONE;
 
     private Offsets(NodeContext context, EraStarts eraStarts, ShardMap map, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
@@ -98,9 +98,10 @@ private long historyAfter = Stamps.NONE;
         this.stream = stream;
         this.map = map;
         this.counts = new StreamCounts(leaders, map, feed, stream);
-this.values = ValueLog.of(context, map, feed, stream); }
+        this.values = ValueLog.of(context, map, feed, stream);
+    }
 
-static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
+    static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
         context.leaders().requireRoom();
         Catalog catalog = context.catalog();
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.LEAST_JUMP;
@@ -137,30 +138,42 @@ static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, 
     }
 
     private CompletableFuture<CompactedPage> readCompacted(long position) {
-ValueLog log = values;
-if (log == null) {
-return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
-}
-List<Recovery> recoveries = List.copyOf(context.catalog().recoveries());
-return gapsInHistory(recoveries).thenCompose(none -> trimmedThrough()).thenCompose(trimmed -> log.read(position, trimmed).thenCompose(rows -> {
-Position reached = rows.reached();
-return (reached == null ? counts.through(trimmed) : completedFuture(reached.sequence()))
-.thenApply(end -> new CompactedPage(rows.pieces(), Math.max(position, end), reached == null, recoveries.size(), context.catalog().dates()));
-}));
-}
+        ValueLog log = values;
+        if (log == null) {
+            return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
+        }
+        List<Recovery> recoveries = List.copyOf(context.catalog().recoveries());
+        return gapsInHistory(recoveries)
+                .thenCompose(none -> trimmedThrough())
+                .thenCompose(trimmed -> log.read(position, trimmed).thenCompose(rows -> {
+                    Position reached = rows.reached();
+                    return (reached == null ? counts.through(trimmed) : completedFuture(reached.sequence()))
+                            .thenApply(end -> new CompactedPage(
+                                    rows.pieces(),
+                                    Math.max(position, end),
+                                    reached == null,
+                                    recoveries.size(),
+                                    context.catalog().dates()));
+                }));
+    }
 
-/** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
+    /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
     private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
         requireErasBegun();
         OffsetBases bases = OffsetBases.of(context.catalog(), feed, stream);
-        return gapsInHistory(recoveries).thenCompose(gaps -> find(request, recoveries, bases, gaps)); }
+        return gapsInHistory(recoveries).thenCompose(gaps -> find(request, recoveries, bases, gaps));
+    }
 
-private CompletableFuture<List<Gap>> gapsInHistory(List<Recovery> recoveries) {
-return new OffsetGaps(counts, eraStarts, recoveries).find(this::trimmedThrough).thenApply(gaps -> {
-if (values != null && !gaps.isEmpty()) { historyAfter = gaps.lastKey() + 1; }
-return List.copyOf(gaps.tailMap(historyAfter).values());
-});
-}
+    private CompletableFuture<List<Gap>> gapsInHistory(List<Recovery> recoveries) {
+        return new OffsetGaps(counts, eraStarts, recoveries)
+                .find(this::trimmedThrough)
+                .thenApply(gaps -> {
+                    if (values != null && !gaps.isEmpty()) {
+                        historyAfter = gaps.lastKey() + 1;
+                    }
+                    return List.copyOf(gaps.tailMap(historyAfter).values());
+                });
+    }
 
     /** The era of a successor that was recovered in its move begins where the successor does, which only the map will say. */
     private void requireErasBegun() {
@@ -179,9 +192,9 @@ return List.copyOf(gaps.tailMap(historyAfter).values());
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> startOfValuesOr(true, () -> lastingEarliest(request.given()));
-case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST -> startOfValuesOr(true, () -> givenEarliest(request));
-case FIRST_KEPT -> startOfValuesOr(false, () -> earliestUnlessAt(request.given()));
-case TRIMMED -> startOfValuesOr(false, this::trimmed);
+            case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST -> startOfValuesOr(true, () -> givenEarliest(request));
+            case FIRST_KEPT -> startOfValuesOr(false, () -> earliestUnlessAt(request.given()));
+            case TRIMMED -> startOfValuesOr(false, this::trimmed);
             case LATEST -> latest();
             case RECENT -> recent();
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
@@ -215,7 +228,8 @@ case TRIMMED -> startOfValuesOr(false, this::trimmed);
                 .orElseThrow();
         return earliest()
                 .thenCompose(first -> kept < first.stamp()
-                        ? trimmedEra(kept, all) : eraStarts.get(feed, stream, kept, all, () -> at(kept).thenApply(Point::changes)));
+                        ? trimmedEra(kept, all)
+                        : eraStarts.get(feed, stream, kept, all, () -> at(kept).thenApply(Point::changes)));
     }
 
     /** A compacted topic still has records of the era before, which keep their offsets. */
@@ -236,14 +250,15 @@ case TRIMMED -> startOfValuesOr(false, this::trimmed);
     }
 
     private CompletableFuture<Point> earliest() {
-return trimmedThrough().thenCompose(this::at);
-}
+        return trimmedThrough().thenCompose(this::at);
+    }
 
-private CompletableFuture<Point> givenEarliest(FindOffset request) {
-boolean isExact = request.goal() == Goal.GIVEN_EARLIEST;
-long since = request.position().stamp();
-return atHighest(map, (shard, set) -> leaders.call(new GivenEarliest(shard, set, request.given(), since, isExact)));
-}
+    private CompletableFuture<Point> givenEarliest(FindOffset request) {
+        boolean isExact = request.goal() == Goal.GIVEN_EARLIEST;
+        long since = request.position().stamp();
+        return atHighest(
+                map, (shard, set) -> leaders.call(new GivenEarliest(shard, set, request.given(), since, isExact)));
+    }
 
     /** Spares the count, which reads history files, if nothing has been trimmed since the caller last asked. */
     private CompletableFuture<Point> earliestUnlessAt(long knownStamp) {
@@ -254,7 +269,8 @@ return atHighest(map, (shard, set) -> leaders.call(new GivenEarliest(shard, set,
     private CompletableFuture<Long> trimmedThrough() {
         return counts.each(
                         map,
-                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp)).thenApply(stamps -> stamps.reduce(historyAfter, Math::max));
+                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+                .thenApply(stamps -> stamps.reduce(historyAfter, Math::max));
     }
 
     private CompletableFuture<Point> trimmed() {

@@ -1,8 +1,5 @@
 package braid.client;
 
-import braid.protocol.AdminProtocol.Shape;
-import braid.protocol.CompactedProtocol.ChangePolicy;
-import braid.model.TopicPolicy;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -14,6 +11,7 @@ import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.ShardMap;
 import braid.model.TableRetention;
+import braid.model.TopicPolicy;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
 import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.ChangeSettings;
@@ -44,7 +42,9 @@ import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SetEarliest;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
+import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.ShardsMoved;
+import braid.protocol.CompactedProtocol.ChangePolicy;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -100,7 +100,7 @@ public final class Admin {
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
             boolean unaligned,
-TopicPolicy policy,
+            TopicPolicy policy,
             boolean keepsLatest) {
         this.policy = policy;
         this.keepsLatest = keepsLatest;
@@ -124,12 +124,15 @@ TopicPolicy policy,
 
     /** Returns an admin whose new tables have a retention of their own. */
     public Admin keeping(TableRetention own) {
-        return keeping(new TopicPolicy(own, null, List.of())); }
+        return keeping(new TopicPolicy(own, null, List.of()));
+    }
 
-/** For the Kafka frontend: does the same with all that a topic's settings decide. */
-public Admin keeping(TopicPolicy own) { return new Admin(client, stillWanted, unaligned, own, keepsLatest); }
+    /** For the Kafka frontend: does the same with all that a topic's settings decide. */
+    public Admin keeping(TopicPolicy own) {
+        return new Admin(client, stillWanted, unaligned, own, keepsLatest);
+    }
 
-/** Changes that, also if it removes history or latest values. Fails with {@code CONFLICT} if another change came between. */
+    /** Changes that, also if it removes history or latest values. Fails with {@code CONFLICT} if another change came between. */
     public CompletableFuture<Void> changeTopic(Feed table, TopicPolicy before, TopicPolicy after) {
         return once(ticket -> new ChangePolicy(ticket, table.name(), table.identity(), before, after))
                 .thenAccept(done -> {});

@@ -154,9 +154,11 @@ final class Definitions {
 
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
-        TableEditor.setPolicy(draft, table, new Keeping(table.id(), false, 0, 0, 0, null), request.policy(), request.ticket());
-if (request.keepsLatest() && request.policy().compaction() == null) {
-draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0, null)); }
+        TableEditor.setPolicy(
+                draft, table, new Keeping(table.id(), false, 0, 0, 0, null), request.policy(), request.ticket());
+        if (request.keepsLatest() && request.policy().compaction() == null) {
+            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0, null));
+        }
         return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 

@@ -1,18 +1,18 @@
 package braid.control;
 
-import braid.model.CompactionRules;
-import java.util.Objects;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.link.Dispatcher;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
+import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.TableProtocol.KeptTables;
 import braid.protocol.TableProtocol.ListKeptTables;
 import braid.protocol.TableProtocol.SetKeeping;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Records which tables keep their latest values. The shards' leaders follow the catalog by themselves. */
@@ -66,7 +66,13 @@ final class KeepingEditor {
             draft.put(
                     Keeping.KIND,
                     own.id(),
-                    new Keeping(own.id(), true, ticket, before.discarded(), request.complete() ? ticket : 0, before.compaction()));
+                    new Keeping(
+                            own.id(),
+                            true,
+                            ticket,
+                            before.discarded(),
+                            request.complete() ? ticket : 0,
+                            before.compaction()));
         }
     }
 }

@@ -1,16 +1,10 @@
 package braid.control;
 
 import braid.catalog.CatalogCopy;
-import braid.protocol.CompactedProtocol.ChangePolicy;
-import braid.catalog.GivenSettings;
-import braid.catalog.Kind;
-import java.util.List;
-import braid.protocol.CompactedProtocol.Policy;
-import braid.protocol.CompactedProtocol.ReadPolicy;
-import java.util.stream.Stream;
-import braid.model.TopicPolicy;
 import braid.catalog.DroppedTables;
+import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
+import braid.catalog.Kind;
 import braid.catalog.RetentionRules;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -20,9 +14,13 @@ import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.TableRetention;
+import braid.model.TopicPolicy;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.Arguments;
+import braid.protocol.CompactedProtocol.ChangePolicy;
+import braid.protocol.CompactedProtocol.Policy;
+import braid.protocol.CompactedProtocol.ReadPolicy;
 import braid.protocol.TableProtocol.ChangeRetention;
 import braid.protocol.TableProtocol.DropTable;
 import braid.protocol.TableProtocol.PreviewDrop;
@@ -31,9 +29,11 @@ import braid.protocol.TableProtocol.ReadRetentions;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.Retentions;
 import braid.protocol.TableProtocol.TableDrop;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +98,7 @@ final class TableEditor {
     }
 
     /** Gives a policy to a table that has no retention or settings of its own in a draft. */
-static void setPolicy(Draft draft, Feed table, Keeping keeping, TopicPolicy policy, long ticket) {
+    static void setPolicy(Draft draft, Feed table, Keeping keeping, TopicPolicy policy, long ticket) {
         policy.checked().requireFitting(table);
         setRetention(draft, table, policy.retention());
         KeepingEditor.compact(draft, keeping, policy.compaction(), ticket);
@@ -157,15 +157,16 @@ static void setPolicy(Draft draft, Feed table, Keeping keeping, TopicPolicy poli
         }
 
         TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
-if (change.after().millis() != now.millis() && policy.expiresValuesWithin(change.after(), catalog.retentionMillis())) {
-replacePolicy(draft, table, policy.keepingAllFor(change.after()), change.ticket());
-} else {
-removeRecord(draft, RetentionRules.OF_TABLE, table);
-setRetention(draft, table, change.after());
-}
-}
+        if (change.after().millis() != now.millis()
+                && policy.expiresValuesWithin(change.after(), catalog.retentionMillis())) {
+            replacePolicy(draft, table, policy.keepingAllFor(change.after()), change.ticket());
+        } else {
+            removeRecord(draft, RetentionRules.OF_TABLE, table);
+            setRetention(draft, table, change.after());
+        }
+    }
 
-private void change(Draft draft, ChangePolicy change) {
+    private void change(Draft draft, ChangePolicy change) {
         Feed table = table(change.table());
         TopicPolicy now = GivenSettings.policyOf(catalog, table.id());
         if (table.identity() != change.identity() || !(now.equals(change.before()) || now.equals(change.after()))) {
@@ -174,14 +175,14 @@ private void change(Draft draft, ChangePolicy change) {
                     "Topic " + table.name() + " has just been changed by another request. Try again.");
         }
         replacePolicy(draft, table, change.after(), change.ticket());
-Definitions.checkRoom(catalog, draft);
-}
+        Definitions.checkRoom(catalog, draft);
+    }
 
-private void replacePolicy(Draft draft, Feed table, TopicPolicy policy, long ticket) {
-removeRecord(draft, RetentionRules.OF_TABLE, table);
-removeRecord(draft, GivenSettings.KIND, table);
-setPolicy(draft, table, Keeping.of(catalog, table.id()), policy, ticket);
-}
+    private void replacePolicy(Draft draft, Feed table, TopicPolicy policy, long ticket) {
+        removeRecord(draft, RetentionRules.OF_TABLE, table);
+        removeRecord(draft, GivenSettings.KIND, table);
+        setPolicy(draft, table, Keeping.of(catalog, table.id()), policy, ticket);
+    }
 
     private CompletableFuture<TableDrop> previewDrop(Feed table) {
         requireUnused(table);
@@ -197,7 +198,8 @@ setPolicy(draft, table, Keeping.of(catalog, table.id()), policy, ticket);
             Feed table = table(drop.table());
             requireUnused(table);
             removeFeed.accept(draft, table);
-            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND).forEach(kind -> removeRecord(draft, kind, table));
+            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND)
+                    .forEach(kind -> removeRecord(draft, kind, table));
             draft.put(
                     DroppedTables.KIND,
                     "",
@@ -206,7 +208,10 @@ setPolicy(draft, table, Keeping.of(catalog, table.id()), policy, ticket);
     }
 
     private void removeRecord(Draft draft, Kind<?> kind, Feed table) {
-if (catalog.get(kind, table.id()) != null) { draft.remove(kind, table.id()); } }
+        if (catalog.get(kind, table.id()) != null) {
+            draft.remove(kind, table.id());
+        }
+    }
 
     /** The feeds are not named, since the caller may have no right to know of them. */
     private void requireUnused(Feed table) {

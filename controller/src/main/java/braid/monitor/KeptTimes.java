@@ -1,9 +1,9 @@
 package braid.monitor;
 
-import braid.model.CompactionRules;
-import braid.catalog.Keeping;
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
 import braid.catalog.RetentionRules;
+import braid.model.CompactionRules;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.View;
@@ -36,9 +36,14 @@ final class KeptTimes {
         }
         OfFeed kept = byFeed.computeIfAbsent(feed.name(), name -> workOut(feed));
         long history = kept.shorter.getOrDefault(stream.stream(), kept.millis);
-CompactionRules rules = stream.offset() >= 0 ? Keeping.of(catalog, feed.id()).compaction() : null;
-// Beyond its tombstones, a consumer of a compacted topic gets no error, so this is its only warning.
-return rules == null ? history : Math.min(Math.min(history, CompactionRules.FOR_EVER) + rules.tombstoneMillis(), rules.under(catalog.retentionMillis()).valueMillis());
+        CompactionRules rules =
+                stream.offset() >= 0 ? Keeping.of(catalog, feed.id()).compaction() : null;
+        // Beyond its tombstones, a consumer of a compacted topic gets no error, so this is its only warning.
+        return rules == null
+                ? history
+                : Math.min(
+                        Math.min(history, CompactionRules.FOR_EVER) + rules.tombstoneMillis(),
+                        rules.under(catalog.retentionMillis()).valueMillis());
     }
 
     private OfFeed workOut(Feed feed) {

@@ -1,12 +1,12 @@
 package braid.protocol;
 
-import braid.model.TopicPolicy;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Partitioner;
+import braid.model.TopicPolicy;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -42,7 +42,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             boolean pinned,
             Partitioner partitioner,
             boolean unaligned,
-            TopicPolicy policy, boolean keepsLatest)
+            TopicPolicy policy,
+            boolean keepsLatest)
             implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
             this(
@@ -54,7 +55,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
                     false,
                     Partitioner.AUTO,
                     false,
-                    TopicPolicy.DEFAULT, false);
+                    TopicPolicy.DEFAULT,
+                    false);
         }
     }
 

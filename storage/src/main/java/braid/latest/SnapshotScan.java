@@ -33,7 +33,7 @@ public final class SnapshotScan {
      * @param prefixes if not empty, only keys that start with one of these are wanted
      * @param isOfLog whether the rows are wanted as a compacted log: with the deletes, and each with its own stamp
      */
-public record Query(
+    public record Query(
             List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
         public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {
             this(files, after, endPartition, prefixes, false);
@@ -84,12 +84,19 @@ public record Query(
         Piece.Builder piece = new Piece.Builder(indexBytes);
         long bytes = 0;
         boolean isPastTheLog = false;
-body.clear();
+        body.clear();
         for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
             Rows row = rows.row();
             isPastTheLog = query.isOfLog && row.stamp > point && row.partition + 1 == query.endPartition;
-if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) { break; }
-partition = row.partition; sequence = row.sequence; if (point < rows.until() && row.stamp <= point && (query.isOfLog || !row.isDelete) && hasPrefix(row, prefixes)) {
+            if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) {
+                break;
+            }
+            partition = row.partition;
+            sequence = row.sequence;
+            if (point < rows.until()
+                    && row.stamp <= point
+                    && (query.isOfLog || !row.isDelete)
+                    && hasPrefix(row, prefixes)) {
                 int start = body.size();
                 row.writeKey(body);
                 row.writeSections(body);
@@ -104,7 +111,8 @@ partition = row.partition; sequence = row.sequence; if (point < rows.until() && 
         if (body.size() > 0) {
             pieces.add(finish(piece));
         }
-        if (isPastTheLog || !rows.hasRow()) { return new Found(pieces, null);
+        if (isPastTheLog || !rows.hasRow()) {
+            return new Found(pieces, null);
         }
         Position reached = new Position(point, partition, sequence);
         pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog), rows);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstTombstone the same for the other deletes, which are there only for Kafka's consumers
  * @param firstStamp the lowest stamp of any row
  */
-public record ValueFile(Name name, long length, long indexAt, long rows, long firstDelete, long firstTombstone, long firstStamp) {
+public record ValueFile(
+        Name name, long length, long indexAt, long rows, long firstDelete, long firstTombstone, long firstStamp) {
     /**
      * What a file is called.
      *

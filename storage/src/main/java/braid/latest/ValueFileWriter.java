@@ -45,8 +45,8 @@ final class ValueFileWriter {
     private long written;
     private long rows;
     private long firstDelete = Long.MAX_VALUE;
-private long firstTombstone = Long.MAX_VALUE;
-private long firstStamp = Long.MAX_VALUE;
+    private long firstTombstone = Long.MAX_VALUE;
+    private long firstStamp = Long.MAX_VALUE;
 
     private long partition;
     private long sequence;
@@ -59,7 +59,7 @@ private long firstStamp = Long.MAX_VALUE;
     }
 
     /** A delete that {@code hidesValues} may have earlier values of its key in this file or another. */
-void add(Rows row, long until, boolean hidesValues) throws IOException {
+    void add(Rows row, long until, boolean hidesValues) throws IOException {
         if (keys.size() == 0) {
             beginBlock();
         }

@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import braid.protocol.CompactedProtocol.CompactedPage;
-import braid.protocol.CompactedProtocol.ReadCompacted;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
@@ -12,6 +10,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.protocol.CompactedProtocol.CompactedPage;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import java.util.ArrayDeque;
@@ -67,8 +67,8 @@ final class CacheFiller {
     private @Nullable Reader reader;
     private @Nullable BraidException failure;
     private boolean closed;
-private boolean readsValues;
-private @Nullable CompactedPage values;
+    private boolean readsValues;
+    private @Nullable CompactedPage values;
 
     CacheFiller(Partition partition, long position) {
         this.partition = partition;
@@ -131,7 +131,10 @@ private @Nullable CompactedPage values;
     }
 
     void read() {
-if (readsValues) { readValues(); return; }
+        if (readsValues) {
+            readValues();
+            return;
+        }
         Futures.whenDone(
                 loop,
                 partition.cache.broker.own.read(partition.feed, partition.stream, startStamp),

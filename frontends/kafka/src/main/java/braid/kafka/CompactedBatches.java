@@ -1,9 +1,9 @@
 package braid.kafka;
 
-import braid.model.Stamps;
 import braid.model.ChangeFormat;
 import braid.model.Piece;
 import braid.model.Run;
+import braid.model.Stamps;
 import braid.protocol.CompactedProtocol.CompactedPage;
 import braid.protocol.Numbering;
 import io.netty.buffer.ByteBuf;
@@ -48,7 +48,7 @@ final class CompactedBatches {
         Numbering numbering = partition.numbering;
         long end = records.isEmpty() ? limit : Math.min(limit, records.element().firstSequence());
         long firstStamp = records.isEmpty() ? Stamps.NONE : records.element().stamp();
-long firstOffset = numbering.offsetAfter(end - 1);
+        long firstOffset = numbering.offsetAfter(end - 1);
         for (Run record;
                 encoder.size() < CacheFiller.CHUNK_BYTES && (record = records.peek()) != null;
                 records.remove()) {

@@ -32,15 +32,17 @@ import org.jspecify.annotations.Nullable;
 final class Decoder {
     /** A record batch as {@code count} changes in {@link ChangeFormat}. */
     record Decoded(RecordBatch batch, int count, Bytes changes) {
-boolean lacksAKey() {
-ChangeFormat change = new ChangeFormat();
-for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
-change.read(in);
-if (!change.hasKey()) { return true; }
-}
-return false;
-}
-}
+        boolean lacksAKey() {
+            ChangeFormat change = new ChangeFormat();
+            for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
+                change.read(in);
+                if (!change.hasKey()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
 
     /** The limits of a batch that passes no intake. Kafka's megabyte holds fewer records, unless it is compressed. */
     private static final int MAX_BYTES = 8 << 20;

@@ -47,11 +47,13 @@ final class KafkaErrors {
      * MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. The consumer
      * with which Kafka Streams restores a store never resets by itself: Streams empties the store, and begins anew.
      */
-static Errors ofFetching(BraidException why, Call<?> call) {
-if (why.code() == ErrorCode.CURSOR_EXPIRED && call.isFromJava() && call.head().clientId().endsWith("-restore-consumer")) {
-return Errors.OFFSET_OUT_OF_RANGE;
-}
-Errors error = ofReading(why);
+    static Errors ofFetching(BraidException why, Call<?> call) {
+        if (why.code() == ErrorCode.CURSOR_EXPIRED
+                && call.isFromJava()
+                && call.head().clientId().endsWith("-restore-consumer")) {
+            return Errors.OFFSET_OUT_OF_RANGE;
+        }
+        Errors error = ofReading(why);
         return error == Errors.TOPIC_AUTHORIZATION_FAILED
                         && why.code() != ErrorCode.FORBIDDEN
                         && call.isFromMirrorMaker()

@@ -190,7 +190,8 @@ final class Partition {
                 behind++;
             }
             double changes = behind == 0 ? Double.POSITIVE_INFINITY : chunk.start() - consumers[behind - 1];
-            into.add(new BatchCache.Ranked(this, chunk, changes * Math.max(1, chunk.size()) / (chunk.end() - chunk.start())));
+            into.add(new BatchCache.Ranked(
+                    this, chunk, changes * Math.max(1, chunk.size()) / (chunk.end() - chunk.start())));
         }
     }
 
@@ -199,7 +200,10 @@ final class Partition {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
-        fillers.stream().filter(filler -> filler.isUnused() || filler.mayGoStale()).toList().forEach(CacheFiller::close);
+        fillers.stream()
+                .filter(filler -> filler.isUnused() || filler.mayGoStale())
+                .toList()
+                .forEach(CacheFiller::close);
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
     }

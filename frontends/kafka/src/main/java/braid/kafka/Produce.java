@@ -176,9 +176,10 @@ final class Produce {
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
         if (broker.context.isCompacted(table) && decoded.lacksAKey()) {
-throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
-}
-long length = decoded.changes().length();
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
+        }
+        long length = decoded.changes().length();
         long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         if (decoded.batch().hasProducerId()) {
             call.connection().handover.onIdempotentWrite();

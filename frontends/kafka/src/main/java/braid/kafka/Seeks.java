@@ -70,7 +70,9 @@ final class Seeks {
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
                 .thenCompose(edge -> {
-                    if (which == EARLIEST_TIMESTAMP && edge.changes() > 0 && !call.broker().context.isCompacted(feed)) {
+                    if (which == EARLIEST_TIMESTAMP
+                            && edge.changes() > 0
+                            && !call.broker().context.isCompacted(feed)) {
                         StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
                     }
                     if (edge.passesOverChanges()) {

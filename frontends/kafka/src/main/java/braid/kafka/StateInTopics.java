@@ -2,8 +2,9 @@ package braid.kafka;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import java.util.regex.Pattern;
 import braid.model.TopicPolicy;
+import java.util.regex.Pattern;
+
 /**
  * MirrorMaker and Kafka Streams rebuild state from the beginning of a topic that they take to be compacted. If it is not, and has
  * lost records, the one would copy idle partitions again and the other would lack rows, both without a word.
@@ -23,7 +24,8 @@ final class StateInTopics {
     static void requireNoneIn(String topic, String clientId) {
         if (clientId.endsWith("-restore-consumer")
                 || clientId.endsWith("-global-consumer")
-                || (topic.startsWith("mm2-offsets.") && MIRROR_MAKERS.matcher(topic).matches())) {
+                || (topic.startsWith("mm2-offsets.")
+                        && MIRROR_MAKERS.matcher(topic).matches())) {
             throw new BraidException(
                     ErrorCode.CURSOR_EXPIRED,
                     "Retention has removed records, so state that is restored from this topic would be incomplete. To go on with"

@@ -1,19 +1,19 @@
 package braid.kafka;
 
-import braid.model.ChangeFormat;
-import braid.link.Futures;
-import braid.model.Piece;
-import braid.protocol.CompactedProtocol.ReadCompacted;
-import braid.model.Run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
 import braid.client.Reader;
 import braid.client.Scan;
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Piece;
+import braid.model.Run;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
@@ -34,13 +34,18 @@ final class TimeSearch {
     }
 
     static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long millis) {
-return call.caller().offset(feed, stream, Goal.TIMESTAMP, millis).thenCompose(start -> inHistory(call, feed, stream, millis, start))
-.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && call.broker().context.isCompacted(feed)
-? call.caller().offset(feed, stream, Goal.EARLIEST, 0).thenCompose(start -> new TimeSearch(start, millis).inValues(call, feed, stream))
-: CompletableFuture.failedFuture(error));
-}
+        return call.caller()
+                .offset(feed, stream, Goal.TIMESTAMP, millis)
+                .thenCompose(start -> inHistory(call, feed, stream, millis, start))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                && call.broker().context.isCompacted(feed)
+                        ? call.caller()
+                                .offset(feed, stream, Goal.EARLIEST, 0)
+                                .thenCompose(start -> new TimeSearch(start, millis).inValues(call, feed, stream))
+                        : CompletableFuture.failedFuture(error));
+    }
 
-private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
+    private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
             Call<?> call, Feed feed, int stream, long millis, Offset start) {
         if (start.changes() == Offset.NONE) {
             return completedFuture(new ListOffsetsPartitionResponse());
@@ -104,11 +109,17 @@ private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
 
     private void search(Scan scan) {
         for (; !found.isDone() && scan.next(); position++) {
-            consider(Encoder.timestampOf(scan)); } }
+            consider(Encoder.timestampOf(scan));
+        }
+    }
 
-private void consider(long timestamp) {
-if (timestamp >= millis && !found.isDone()) {
-found.complete(new ListOffsetsPartitionResponse().setOffset(numbering.offsetAfter(position)).setTimestamp(timestamp)); } }
+    private void consider(long timestamp) {
+        if (timestamp >= millis && !found.isDone()) {
+            found.complete(new ListOffsetsPartitionResponse()
+                    .setOffset(numbering.offsetAfter(position))
+                    .setTimestamp(timestamp));
+        }
+    }
 
     private void giveUp() {
         found.completeExceptionally(

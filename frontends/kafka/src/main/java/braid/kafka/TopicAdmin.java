@@ -1,9 +1,5 @@
 package braid.kafka;
 
-import org.jspecify.annotations.Nullable;
-import braid.protocol.CompactedProtocol.ReadPolicy;
-import braid.model.TopicPolicy;
-import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -13,8 +9,11 @@ import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Partitioner;
 import braid.model.Right.Level;
+import braid.model.TopicPolicy;
+import braid.protocol.CompactedProtocol.ReadPolicy;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -31,6 +30,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code kafka-topics} and Kafka Connect need. Creating a topic creates a pinned table. */
 final class TopicAdmin {
@@ -67,8 +67,6 @@ final class TopicAdmin {
                 .setErrorMessage("Braid has no ACLs. Rights belong to tokens; see 'braid token list'."));
     }
 
-    
-
     private static CompletableFuture<CreatableTopicResult> create(
             Call<CreateTopicsRequestData> call, CreatableTopic topic, TopicSettings settings) {
         CreatableTopicResult result = new CreatableTopicResult()
@@ -88,7 +86,7 @@ final class TopicAdmin {
             return completedFuture(result.setErrorCode(Errors.INVALID_REPLICATION_FACTOR.code())
                     .setErrorMessage("Braid keeps " + COPIES + " copies. Ask for at most so many, or -1."));
         }
-        
+
         if ((topic.numPartitions() < 1 && topic.numPartitions() != -1) || topic.numPartitions() > Limits.STREAMS) {
             return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
                     .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
@@ -106,18 +104,21 @@ final class TopicAdmin {
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
                 ? checkCreatable(call, result)
                         .thenApply(checked -> checked.errorCode() == Errors.NONE.code()
-                                ? accepted(checked, partitions, settings, policy) : checked)
+                                ? accepted(checked, partitions, settings, policy)
+                                : checked)
                 : call.caller()
                         .client
                         .admin()
                         .onlyIf(call::awaited)
-                        .keeping(policy).createPinnedTable(topic.name(), partitions, partitionerFor(call, topic.name()))
+                        .keeping(policy)
+                        .createPinnedTable(topic.name(), partitions, partitionerFor(call, topic.name()))
                         .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings, policy));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
     }
 
     /** A copy keeps the partitions of its source, whatever chose them, and a changelog of Kafka Streams those of its tasks. */
-private static Partitioner partitionerFor(Call<?> call, String topic) { return call.isFromMirrorMaker() || topic.endsWith("-changelog") ? Partitioner.ANY : Partitioner.AUTO;
+    private static Partitioner partitionerFor(Call<?> call, String topic) {
+        return call.isFromMirrorMaker() || topic.endsWith("-changelog") ? Partitioner.ANY : Partitioner.AUTO;
     }
 
     private static CreatableTopicResult accepted(
@@ -164,7 +165,12 @@ private static Partitioner partitionerFor(Call<?> call, String topic) { return c
         }
         return KafkaErrors.orElse(
                 caller.topic(resource.resourceName())
-                        .thenCompose(feed -> caller.client.call(new ReadPolicy(feed.id())).thenApply(own -> result.setConfigs(entriesOf(resource, settings.of(own.policy(), Topics.partitionsOf(feed)), own.policy())))),
+                        .thenCompose(feed -> caller.client
+                                .call(new ReadPolicy(feed.id()))
+                                .thenApply(own -> result.setConfigs(entriesOf(
+                                        resource,
+                                        settings.of(own.policy(), Topics.partitionsOf(feed)),
+                                        own.policy())))),
                 why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(ReplyText.of(why)));
     }
 
@@ -175,8 +181,10 @@ private static Partitioner partitionerFor(Call<?> call, String topic) { return c
 
     private static List<DescribeConfigsResourceResult> entriesOf(
             DescribeConfigsResource topic, Map<String, String> settings, TopicPolicy policy) {
-        if (StateInTopics.isOfAnEarlierMirror(topic.resourceName(), policy)) { settings.remove(TopicSettings.CLEANUP); }
-List<String> asked = topic.configurationKeys();
+        if (StateInTopics.isOfAnEarlierMirror(topic.resourceName(), policy)) {
+            settings.remove(TopicSettings.CLEANUP);
+        }
+        List<String> asked = topic.configurationKeys();
         return settings.entrySet().stream()
                 .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
                 .map(setting -> new DescribeConfigsResourceResult()

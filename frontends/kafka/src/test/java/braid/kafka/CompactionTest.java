@@ -138,14 +138,13 @@ class CompactionTest extends ClusterFixture {
     void aCompactedTopicRefusesARecordWithoutAKey() throws Exception {
         create("keyed", Map.of("cleanup.policy", "compact"));
         send("keyed", 0, 1, i -> "k");
-        
+
         try (var producer = cluster.producer()) {
             assertThatThrownBy(producer.send(new ProducerRecord<>("keyed", "v"))::get)
                     .hasCauseInstanceOf(InvalidRecordException.class)
                     .hasMessageContaining("needs a key");
-            
+
             alter("keyed", OpType.APPEND, "cleanup.policy", "delete");
-            
         }
         assertThat(ownSettings("keyed")).isEqualTo(Map.of("cleanup.policy", "compact,delete"));
     }
@@ -156,7 +155,7 @@ class CompactionTest extends ClusterFixture {
         var operator = cluster.braid.admin();
         cluster.braid.await(operator.previewRetention("sized", 7_000L, null).thenCompose(operator::changeRetention));
         alter("sized", OpType.DELETE, "retention.ms", "", "segment.ms", "", "remote.storage.enable", "");
-        
+
         assertThat(ownSettings("sized")).isEqualTo(Map.of("retention.bytes", "1000000"));
         assertThat(cluster.braid.await(operator.retentionsOf(List.of("sized"))))
                 .containsExactly(new TableRetention(7_000, 1_000_000));
@@ -181,8 +180,6 @@ class CompactionTest extends ClusterFixture {
         assertThatThrownBy(() -> alter("hashed", OpType.SET, "cleanup.policy", "compact"))
                 .hasCauseInstanceOf(InvalidConfigurationException.class)
                 .hasMessageContainingAll("--keep latest", "from snapshot");
-
-        
     }
 
     private void create(String topic, Map<String, String> settings) throws Exception {

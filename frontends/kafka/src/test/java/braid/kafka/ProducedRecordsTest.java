@@ -171,8 +171,8 @@ class ProducedRecordsTest extends ClusterFixture {
         "safe, min.insync.replicas, 2",
         "stamped, message.timestamp.type, CreateTime",
         "endless, retention.ms, -1",
-"brief, retention.ms, 1000",
-"connect-offsets, cleanup.policy, compact"
+        "brief, retention.ms, 1000",
+        "connect-offsets, cleanup.policy, compact"
     })
     void settingThatBraidHonoursIsAccepted(String topic, String name, String value) throws Exception {
         create(new NewTopic(topic, 1, (short) 3).configs(Map.of(name, value)));
@@ -182,8 +182,8 @@ class ProducedRecordsTest extends ClusterFixture {
     @ParameterizedTest
     @CsvSource({
         "tidy, cleanup.policy, sweep",
-"negative, retention.ms, -2",
-"wordy, retention.bytes, many",
+        "negative, retention.ms, -2",
+        "wordy, retention.bytes, many",
         "appended, message.timestamp.type, LogAppendTime",
         "strict, min.insync.replicas, 3",
         "misspelt, retention, 1"

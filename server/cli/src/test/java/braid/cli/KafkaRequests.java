@@ -41,9 +41,10 @@ final class KafkaRequests {
             "generation_id_or_member_epoch", List.of(-1L, 1L),
             "resource_type", List.of(2L, 4L));
 
-    private static final List<String> SETTINGS = List.of("cleanup.policy", "retention.ms", "delete.retention.ms", "min.compaction.lag.ms");
+    private static final List<String> SETTINGS =
+            List.of("cleanup.policy", "retention.ms", "delete.retention.ms", "min.compaction.lag.ms");
 
-private final Mutator mutator;
+    private final Mutator mutator;
     private final String topic;
     private final List<String> groups;
     private JoinGroupResponseData joined = new JoinGroupResponseData();
@@ -75,9 +76,11 @@ private final Mutator mutator;
         return whole.array();
     }
 
-    private Struct structOf(Schema schema, int depth) { Struct struct = new Struct(schema); for (BoundField field : schema.fields()) {
-boolean namesASetting = field.def.name.equals("name") && schema.get("value") != null;
-struct.set(field, namesASetting ? mutator.text(SETTINGS) : valueOf(field.def.type, field.def.name, depth));
+    private Struct structOf(Schema schema, int depth) {
+        Struct struct = new Struct(schema);
+        for (BoundField field : schema.fields()) {
+            boolean namesASetting = field.def.name.equals("name") && schema.get("value") != null;
+            struct.set(field, namesASetting ? mutator.text(SETTINGS) : valueOf(field.def.type, field.def.name, depth));
         }
         return struct;
     }
@@ -127,8 +130,10 @@ struct.set(field, namesASetting ? mutator.text(SETTINGS) : valueOf(field.def.typ
         } else if (field.contains("group")) {
             return groups;
         }
-        if (field.equals("value")) { return List.of("compact", "compact,delete", "delete", "-1", "86400000"); }
-return field.equals("protocol_type") ? List.of("consumer") : List.of(topic, topic, topic, "made-up");
+        if (field.equals("value")) {
+            return List.of("compact", "compact,delete", "delete", "-1", "86400000");
+        }
+        return field.equals("protocol_type") ? List.of("consumer") : List.of(topic, topic, topic, "made-up");
     }
 
     private MemoryRecords records() {

@@ -1,8 +1,7 @@
 package braid.server;
 
-import braid.catalog.Keeping;
-import java.util.Set;
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -30,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -53,7 +53,7 @@ public final class FrontendContext {
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile Set<Integer> compacted = Set.of();
-private volatile boolean hasGroupsInDoubt;
+    private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -187,9 +187,11 @@ private volatile boolean hasGroupsInDoubt;
     }
 
     /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
-public boolean isCompacted(Feed feed) { return compacted.contains(feed.id()); }
+    public boolean isCompacted(Feed feed) {
+        return compacted.contains(feed.id());
+    }
 
-/** Completes on the loop once the node's catalog has all that was decided before. */
+    /** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
     }
@@ -277,7 +279,7 @@ public boolean isCompacted(Feed feed) { return compacted.contains(feed.id()); }
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
-compacted = Keeping.compactedIn(catalog);
+            compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);
         copy.run();

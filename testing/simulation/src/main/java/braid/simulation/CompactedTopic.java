@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.Partitioner;
 import static braid.model.CompactionRules.FOR_EVER;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
@@ -9,6 +8,7 @@ import static braid.simulation.SimKafkaClient.unlessRetriable;
 import braid.link.Futures;
 import braid.model.CompactionRules;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
 import braid.protocol.KafkaProtocol.NewProducer;
@@ -60,8 +60,10 @@ final class CompactedTopic implements Readers {
         this.client = new SimKafkaClient(cluster, cluster.newHost("compacted"));
         this.saved = new int[partitions];
         this.sent = new int[partitions];
-        this.feed = cluster.world.await(
-                cluster.operator.admin().keeping(new TopicPolicy(retention, rules, List.of())).createPinnedTable(NAME, partitions, Partitioner.ANY));
+        this.feed = cluster.world.await(cluster.operator
+                .admin()
+                .keeping(new TopicPolicy(retention, rules, List.of()))
+                .createPinnedTable(NAME, partitions, Partitioner.ANY));
         this.producer =
                 cluster.world.await(cluster.operator.call(new NewProducer())).id();
         boolean limitsSize = retention.limitsSize() || cluster.plan.policy().retentionBytes() > 0;

@@ -100,7 +100,8 @@ public final class Simulation {
                 ? new ShortLivedTables(cluster, log)
                 : null;
         // Its model knows of no lost history.
-CompactedTopic compacted = cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
+        CompactedTopic compacted =
+                cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
         Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
 
@@ -156,7 +157,10 @@ CompactedTopic compacted = cluster.plan.trims() && cluster.random().nextBoolean(
             scatter(20, stormMicros, shortLived::writeSome);
             scatter(pick(1, 3, 6), stormMicros, shortLived::replaceDrafts);
         }
-if (compacted != null) { others.add(compacted); scatter(20, stormMicros, compacted::writeSome); }
+        if (compacted != null) {
+            others.add(compacted);
+            scatter(20, stormMicros, compacted::writeSome);
+        }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -210,8 +214,10 @@ if (compacted != null) { others.add(compacted); scatter(20, stormMicros, compact
         if (shortLived != null) {
             shortLived.verify();
         }
-        if (compacted != null) { compacted.verify(); }
-if (copies != null) {
+        if (compacted != null) {
+            compacted.verify();
+        }
+        if (copies != null) {
             copies.verify();
         }
         cluster.verify();

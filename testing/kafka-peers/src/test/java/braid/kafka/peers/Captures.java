@@ -51,24 +51,27 @@ abstract class Captures extends Peers {
     }
 
     void startWorker(Duration storeEvery, String... connectors) throws IOException {
-startWorker("ConnectStandalone", worker(freePort(), storeEvery), connectors);
-}
+        startWorker("ConnectStandalone", worker(freePort(), storeEvery), connectors);
+    }
 
-Path worker(int port, Duration storeEvery) throws IOException {
-return configure("worker.properties", "bootstrap.servers=" + kafkaServers(), "listeners=http://127.0.0.1:" + port, "plugin.discovery=service_load", "offset.flush.interval.ms=" + storeEvery.toMillis());
-}
+    Path worker(int port, Duration storeEvery) throws IOException {
+        return configure(
+                "worker.properties",
+                "bootstrap.servers=" + kafkaServers(),
+                "listeners=http://127.0.0.1:" + port,
+                "plugin.discovery=service_load",
+                "offset.flush.interval.ms=" + storeEvery.toMillis());
+    }
 
-void startWorker(String mode, Path worker, String... connectors) throws IOException {
-String classPath = System.getProperty("java.class.path");
+    void startWorker(String mode, Path worker, String... connectors) throws IOException {
+        String classPath = System.getProperty("java.class.path");
         String transform = EXAMPLES.resolve("WholeChanges.java").toString();
         String classes = folder.resolve("transform").toString();
         assertThat(ToolProvider.getSystemJavaCompiler()
                         .run(null, null, null, "-proc:none", "-cp", classPath, "-d", classes, transform))
                 .isZero();
         ProcessBuilder command = javaWith(
-                classPath + File.pathSeparator + classes,
-                "org.apache.kafka.connect.cli." + mode,
-                worker.toString());
+                classPath + File.pathSeparator + classes, "org.apache.kafka.connect.cli." + mode, worker.toString());
         command.command().addAll(List.of(connectors));
         connect = start(command);
     }
@@ -91,11 +94,12 @@ String classPath = System.getProperty("java.class.path");
     }
 
     void awaitTheSlot() throws Exception {
-String slot = "select 1 from pg_replication_slots where slot_name = 'debezium' and confirmed_flush_lsn is not null";
-await("the slot", () -> !postgres.query(slot).isEmpty());
-}
+        String slot =
+                "select 1 from pg_replication_slots where slot_name = 'debezium' and confirmed_flush_lsn is not null";
+        await("the slot", () -> !postgres.query(slot).isEmpty());
+    }
 
-void awaitTable(String name) throws Exception {
+    void awaitTable(String name) throws Exception {
         await(name, () -> {
             connect.requireUp();
             return braid.await(braid.admin().list()).stream()

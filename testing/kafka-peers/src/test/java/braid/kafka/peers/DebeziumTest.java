@@ -121,8 +121,6 @@ class DebeziumTest extends Captures {
         awaitTheSlot();
     }
 
-    
-
     private List<String> eventsOf(int id) {
         return events.stream().filter(event -> event.startsWith(id + " ")).toList();
     }

@@ -1,17 +1,19 @@
 package braid.kafka.peers;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.local.Program;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import braid.local.Program;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 @Execution(ExecutionMode.CONCURRENT)
 class MirrorFromBraidTest extends Mirrors {
-@Test
+    @Test
     void copiesEveryRecordToItsPartitionWithItsTimeAndHeaders() throws Exception {
         String kafka = startOtherSide();
         braid.await(braid.admin().createTable("orders", 200, "", 4));
@@ -71,5 +73,4 @@ class MirrorFromBraidTest extends Mirrors {
         startMirror(kafka, "braid->kafka");
         assertThat(read(kafka, "braid.orders", 2).get(1)).contains("k2 v2");
     }
-
-    }
+}

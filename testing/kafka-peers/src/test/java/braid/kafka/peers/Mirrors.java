@@ -1,38 +1,40 @@
 package braid.kafka.peers;
 
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.ArrayList;
+
+import braid.local.Program;
 import braid.protocol.KafkaProtocol.Broker;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.time.Duration;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import braid.local.Program;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
 /** MirrorMaker 2 between Braid and a real Kafka broker. By default it runs a worker on the source too, for heartbeats. */
 abstract class Mirrors extends Peers {
-static final Path MANUAL = Path.of("../../docs/kafka.md");
+    static final Path MANUAL = Path.of("../../docs/kafka.md");
 
-static final String NO_WORKER_ON_BRAID = "kafka->braid.emit.heartbeats.enabled = false";
+    static final String NO_WORKER_ON_BRAID = "kafka->braid.emit.heartbeats.enabled = false";
 
-private final List<Program> running = new ArrayList<>();
+    private final List<Program> running = new ArrayList<>();
 
-/** Starts a broker that must stay up, and returns its address. */
-String startOtherSide(String... lines) throws IOException, InterruptedException {
-Broker broker = startKafka(lines);
-running.add(broker.program());
-return broker.address();
-}
+    /** Starts a broker that must stay up, and returns its address. */
+    String startOtherSide(String... lines) throws IOException, InterruptedException {
+        Broker broker = startKafka(lines);
+        running.add(broker.program());
+        return broker.address();
+    }
 
-/** Returns one of the blocks in the manual's section, counted from 1. */
+    /** Returns one of the blocks in the manual's section, counted from 1. */
     static String settingsInManual(int block) throws IOException {
         return Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[2 * block - 1];
     }
@@ -71,16 +73,16 @@ return broker.address();
     }
 
     void awaitEnd(Program mirror) throws Exception {
-running.remove(mirror);
-await("the mirror's end", () -> !mirror.process().isAlive());
-}
+        running.remove(mirror);
+        await("the mirror's end", () -> !mirror.process().isAlive());
+    }
 
-void kill(Program mirror) throws InterruptedException {
-running.remove(mirror);
-mirror.kill();
-}
+    void kill(Program mirror) throws InterruptedException {
+        running.remove(mirror);
+        mirror.kill();
+    }
 
-/** It saves its progress as it stops. */
+    /** It saves its progress as it stops. */
     void stop(Program mirror) throws InterruptedException {
         running.remove(mirror);
         mirror.process().destroy();

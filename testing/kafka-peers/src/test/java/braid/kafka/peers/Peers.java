@@ -1,7 +1,5 @@
 package braid.kafka.peers;
 
-import java.util.TreeMap;
-import org.apache.kafka.common.Uuid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +27,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -68,7 +68,7 @@ abstract class Peers {
 
     record Broker(String address, Program program) {}
 
-@BeforeEach
+    @BeforeEach
     void startCluster() {
         nodes = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3));
         braid = BraidClient.builder().servers(nodes.servers()).timeout(PATIENCE).build();
@@ -116,7 +116,7 @@ abstract class Peers {
     }
 
     /** Starts a broker of Apache Kafka. */
-Broker startKafka(String... lines) throws IOException, InterruptedException {
+    Broker startKafka(String... lines) throws IOException, InterruptedException {
         String broker = "127.0.0.1:" + freePort();
         String controller = "127.0.0.1:" + freePort();
         Path settings = Files.writeString(

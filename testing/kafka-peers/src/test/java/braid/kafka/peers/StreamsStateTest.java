@@ -1,8 +1,8 @@
 package braid.kafka.peers;
 
-import braid.local.Program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.local.Program;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

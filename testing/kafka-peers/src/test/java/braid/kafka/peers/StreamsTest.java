@@ -1,12 +1,11 @@
 package braid.kafka.peers;
 
-import braid.model.ErrorCode;
-import braid.model.Feed;
-import braid.link.Futures;
-import braid.protocol.CompactedProtocol.ReadCompacted;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -113,21 +113,25 @@ class StreamsTest extends Peers {
     }
 
     /** The changelogs of joins and windows expire like this one. */
-@Test
-void anInstanceWhosePlaceInAChangelogHasExpiredRebuildsItsStore() throws Exception {
-createTopics(1, "orders");
-assertThat(countAnOrderIn("first")).isEqualTo(1);
-assertThat(countAnOrderIn("second")).isEqualTo(2);
-Feed changelog = braid.await(braid.describe("shop-counts-changelog"));
-setRetention(Duration.ofSeconds(2));
-var secondRecord = new ReadCompacted(changelog.id(), 0, 1);
-await("the expiry", () -> braid.call(secondRecord).handle((page, refusal) -> page == null && Futures.isRefusal(refusal, ErrorCode.CURSOR_EXPIRED)).join());
-setRetention(Duration.ofDays(1));
-assertThat(countAnOrderIn("second")).isEqualTo(3);
-assertThat(countAnOrderIn("first")).isEqualTo(4);
-}
+    @Test
+    void anInstanceWhosePlaceInAChangelogHasExpiredRebuildsItsStore() throws Exception {
+        createTopics(1, "orders");
+        assertThat(countAnOrderIn("first")).isEqualTo(1);
+        assertThat(countAnOrderIn("second")).isEqualTo(2);
+        Feed changelog = braid.await(braid.describe("shop-counts-changelog"));
+        setRetention(Duration.ofSeconds(2));
+        var secondRecord = new ReadCompacted(changelog.id(), 0, 1);
+        await(
+                "the expiry",
+                () -> braid.call(secondRecord)
+                        .handle((page, refusal) -> page == null && Futures.isRefusal(refusal, ErrorCode.CURSOR_EXPIRED))
+                        .join());
+        setRetention(Duration.ofDays(1));
+        assertThat(countAnOrderIn("second")).isEqualTo(3);
+        assertThat(countAnOrderIn("first")).isEqualTo(4);
+    }
 
-private long countAnOrderIn(String stateFolder) throws Exception {
+    private long countAnOrderIn(String stateFolder) throws Exception {
         CompletableFuture<Long> count = new CompletableFuture<>();
         StreamsBuilder builder = new StreamsBuilder();
         builder.<String, String>stream("orders")
@@ -194,9 +198,11 @@ private long countAnOrderIn(String stateFolder) throws Exception {
                         .withCachingDisabled());
     }
 
-    private KafkaStreams streams(Topology topology) { return streams(topology, "state"); }
+    private KafkaStreams streams(Topology topology) {
+        return streams(topology, "state");
+    }
 
-private KafkaStreams streams(Topology topology, String stateFolder) {
+    private KafkaStreams streams(Topology topology, String stateFolder) {
         return new KafkaStreams(
                 topology,
                 new StreamsConfig(Map.of(
@@ -205,7 +211,9 @@ private KafkaStreams streams(Topology topology, String stateFolder) {
                         "bootstrap.servers",
                         kafkaServers(),
                         "state.dir",
-                        folder.resolve(stateFolder).toString(), "group.instance.id", "only",
+                        folder.resolve(stateFolder).toString(),
+                        "group.instance.id",
+                        "only",
                         "default.key.serde",
                         Serdes.StringSerde.class,
                         "default.value.serde",
