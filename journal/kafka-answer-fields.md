@@ -50,7 +50,7 @@ the client writes there. That answer now also lists the node's replicas that are
 ## The new group protocol
 
 Without ConsumerGroupHeartbeat among the versions, librdkafka 2.14 said nothing for a minute. Listed and refused with `UNSUPPORTED_VERSION`, it gives the program a fatal error. Java's
-client names `group.protocol=classic`, and franz-go falls back to that by itself, which it does for no other code.
+client names `group.protocol=classic`, and franz-go falls back to that by itself, which it does for no other code. That protocol [is now served](kafka-consumer-protocol.md).
 
 ## Every field
 
@@ -67,49 +67,61 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | Produce | 5-9 | `responses.partition_responses.log_start_offset` | -1, "unknown". Finding it would put lookups on the write path, for a token that may have no right to read. Clients use it only with `UNKNOWN_PRODUCER_ID`, which Braid never sends. |
 | Produce | 8-9 | `responses.partition_responses.record_errors.batch_index`, `responses.partition_responses.record_errors.batch_index_error_message` | No entries. A batch is refused whole, with the cause in `error_message`. |
 | Produce | 8-9 | `responses.partition_responses.error_message` | The cause of an error. |
-| Fetch | 4-12 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| Fetch | 4-12 | `responses.topic`, `responses.partitions.partition_index` | As in the request. |
-| Fetch | 4-12 | `responses.partitions.error_code` | The outcome. |
-| Fetch | 4-12 | `responses.partitions.high_watermark` | **Was -1 in most answers.** The end, as [described above](#the-end-of-a-partition). |
-| Fetch | 4-12 | `responses.partitions.last_stable_offset` | The same as `high_watermark`: there are no transactions. |
-| Fetch | 4-12 | `responses.partitions.aborted_transactions.producer_id`, `responses.partitions.aborted_transactions.first_offset` | No entries: there are no transactions. |
-| Fetch | 4-12 | `responses.partitions.records` | The changes. Batches are Braid's own, so they name no producer, sequence or leader epoch. |
-| Fetch | 5-12 | `responses.partitions.log_start_offset` | **Was always -1.** The first offset from which nothing is trimmed, at most 10 s old. It is -1 until the shards have first answered. |
-| Fetch | 7-12 | `error_code` | The outcome. |
-| Fetch | 7-12 | `session_id` | 0, which declines the session. |
-| Fetch | 11-12 | `responses.partitions.preferred_read_replica` | -1: go on reading here. |
-| Fetch | 12 | `responses.partitions.diverging_epoch.epoch`, `responses.partitions.diverging_epoch.end_offset`, `responses.partitions.snapshot_id.end_offset`, `responses.partitions.snapshot_id.epoch` | Absent. They are for followers. |
-| Fetch | 12 | `responses.partitions.current_leader.leader_id`, `responses.partitions.current_leader.leader_epoch` | Absent, so a client that is refused asks for metadata. |
+| Fetch | 4-18 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| Fetch | 7-18 | `error_code` | The outcome. |
+| Fetch | 7-18 | `session_id` | 0, which declines the session. |
+| Fetch | 4-12 | `responses.topic` | As in the request. |
+| Fetch | 13-18 | `responses.topic_id` | The feed's identity and number; zero beside an error for a name. |
+| Fetch | 4-18 | `responses.partitions.partition_index` | As in the request. |
+| Fetch | 4-18 | `responses.partitions.error_code` | The outcome. |
+| Fetch | 4-18 | `responses.partitions.high_watermark` | **Was -1 in most answers.** The end, as [described above](#the-end-of-a-partition). |
+| Fetch | 4-18 | `responses.partitions.last_stable_offset` | The same as `high_watermark`: there are no transactions. |
+| Fetch | 5-18 | `responses.partitions.log_start_offset` | **Was always -1.** The first offset from which nothing is trimmed, at most 10 s old. It is -1 until the shards have first answered. |
+| Fetch | 12-18 | `responses.partitions.diverging_epoch.epoch`, `responses.partitions.diverging_epoch.end_offset`, `responses.partitions.snapshot_id.end_offset`, `responses.partitions.snapshot_id.epoch` | Absent. They are for followers. |
+| Fetch | 12-18 | `responses.partitions.current_leader.leader_id`, `responses.partitions.current_leader.leader_epoch` | Absent, so a client that is refused asks for metadata. |
+| Fetch | 4-18 | `responses.partitions.aborted_transactions.producer_id`, `responses.partitions.aborted_transactions.first_offset` | No entries: there are no transactions. |
+| Fetch | 11-18 | `responses.partitions.preferred_read_replica` | -1: go on reading here. |
+| Fetch | 4-18 | `responses.partitions.records` | The changes. Batches are Braid's own, so they name no producer, sequence or leader epoch. |
+| Fetch | 16-18 | `node_endpoints.node_id`, `node_endpoints.host`, `node_endpoints.port`, `node_endpoints.rack` | Absent, so a client that is refused asks for metadata. |
 | ListOffsets | 1-6 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
 | ListOffsets | 1-6 | `topics.partitions.error_code` | The outcome. |
 | ListOffsets | 1-6 | `topics.partitions.timestamp` | That of the record found by time; otherwise -1, as on Kafka. |
 | ListOffsets | 1-6 | `topics.partitions.offset` | The end after a commit on every shard, the first offset that will stay readable, or the first record at a time; -1 if no record is that late. Where a size limit has cut kept records off, the beginning is 0, whose fetch fails aloud. |
 | ListOffsets | 2-6 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | ListOffsets | 4-6 | `topics.partitions.leader_epoch` | -1: Braid gives no leader epochs, since offsets are never taken back. |
-| Metadata | 0-9 | `brokers.node_id`, `brokers.host`, `brokers.port` | **Was only the coordinators and the client's node.** Every node that serves Kafka clients now. |
-| Metadata | 0-9 | `topics.error_code`, `topics.partitions.error_code` | The outcome. |
-| Metadata | 0-9 | `topics.name` | Those asked for, or all that the token may see. |
-| Metadata | 0-9 | `topics.partitions.partition_index` | Each stream of the feed's first layout. |
-| Metadata | 0-9 | `topics.partitions.leader_id` | The node that serves this client. Beyond three nodes it need not be a replica. |
-| Metadata | 0-9 | `topics.partitions.replica_nodes`, `topics.partitions.isr_nodes` | **Was the leader alone, and none offline.** The nodes of the partition's weakest shard; those that say that their replica is trusted and in touch; those that are silent or cut off. |
-| Metadata | 1-9 | `brokers.rack` | Null, as without `broker.rack`. Racks would steer assignors by replicas, though a client reads everything from one node. |
-| Metadata | 1-9 | `controller_id` | A serving node. Clients use it to send requests that any node takes. |
-| Metadata | 1-9 | `topics.is_internal` | False. Braid keeps nothing of its own in topics. |
-| Metadata | 2-9 | `cluster_id` | The cluster's id. |
-| Metadata | 3-9 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| Metadata | 5-9 | `topics.partitions.offline_replicas` | **Was the leader alone, and none offline.** The nodes of the partition's weakest shard; those that say that their replica is trusted and in touch; those that are silent or cut off. |
-| Metadata | 7-9 | `topics.partitions.leader_epoch` | -1: none. |
-| Metadata | 8-9 | `topics.topic_authorized_operations`, `cluster_authorized_operations` | **Was "not asked for" even if asked for.** The token's rights. |
-| OffsetCommit | 2-8 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
-| OffsetCommit | 2-8 | `topics.partitions.error_code` | The outcome. |
-| OffsetCommit | 3-8 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| Metadata | 3-13 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| Metadata | 0-13 | `brokers.node_id`, `brokers.host`, `brokers.port` | **Was only the coordinators and the client's node.** Every node that serves Kafka clients now. |
+| Metadata | 1-13 | `brokers.rack` | Null, as without `broker.rack`. Racks would steer assignors by replicas, though a client reads everything from one node. |
+| Metadata | 2-13 | `cluster_id` | The cluster's id. |
+| Metadata | 1-13 | `controller_id` | A serving node. Clients use it to send requests that any node takes. |
+| Metadata | 0-13 | `topics.error_code`, `topics.partitions.error_code` | The outcome. |
+| Metadata | 0-13 | `topics.name` | Those asked for, or all that the token may see. |
+| Metadata | 10-13 | `topics.topic_id` | The feed's identity and number; zero beside an error for a name. |
+| Metadata | 1-13 | `topics.is_internal` | False. Braid keeps nothing of its own in topics. |
+| Metadata | 0-13 | `topics.partitions.partition_index` | Each stream of the feed's first layout. |
+| Metadata | 0-13 | `topics.partitions.leader_id` | The node that serves this client. Beyond three nodes it need not be a replica. |
+| Metadata | 7-13 | `topics.partitions.leader_epoch` | -1: none. |
+| Metadata | 0-13 | `topics.partitions.replica_nodes`, `topics.partitions.isr_nodes` | **Was the leader alone, and none offline.** The nodes of the partition's weakest shard; those that say that their replica is trusted and in touch; those that are silent or cut off. |
+| Metadata | 5-13 | `topics.partitions.offline_replicas` | **Was the leader alone, and none offline.** The nodes of the partition's weakest shard; those that say that their replica is trusted and in touch; those that are silent or cut off. |
+| Metadata | 8-13 | `topics.topic_authorized_operations` | **Was "not asked for" even if asked for.** The token's rights. |
+| Metadata | 8-10 | `cluster_authorized_operations` | **Was "not asked for" even if asked for.** The token's rights. |
+| Metadata | 13 | `error_code` | The outcome. |
+| OffsetCommit | 2-9 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
+| OffsetCommit | 2-9 | `topics.partitions.error_code` | The outcome. |
+| OffsetCommit | 3-9 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| OffsetFetch | 3-9 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | OffsetFetch | 1-7 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
 | OffsetFetch | 1-7 | `topics.partitions.committed_offset` | Where the group resumes: its commit, or the start that the manual gives it; -1 if it has neither. |
+| OffsetFetch | 5-7 | `topics.partitions.committed_leader_epoch` | -1: none. |
 | OffsetFetch | 1-7 | `topics.partitions.metadata` | As committed. |
 | OffsetFetch | 1-7 | `topics.partitions.error_code` | The outcome. |
 | OffsetFetch | 2-7 | `error_code` | The outcome. |
-| OffsetFetch | 3-7 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| OffsetFetch | 5-7 | `topics.partitions.committed_leader_epoch` | -1: none. |
+| OffsetFetch | 8-9 | `groups.group_id`, `groups.topics.partitions.partition_index` | As in the request. |
+| OffsetFetch | 8-9 | `groups.topics.name` | As in the request. |
+| OffsetFetch | 8-9 | `groups.topics.partitions.committed_offset` | Where the group resumes: its commit, or the start that the manual gives it; -1 if it has neither. |
+| OffsetFetch | 8-9 | `groups.topics.partitions.committed_leader_epoch` | -1: none. |
+| OffsetFetch | 8-9 | `groups.topics.partitions.metadata` | As committed. |
+| OffsetFetch | 8-9 | `groups.topics.partitions.error_code`, `groups.error_code` | The outcome. |
 | FindCoordinator | 0-3 | `error_code` | The outcome. |
 | FindCoordinator | 0-3 | `node_id`, `host`, `port` | The group's coordinator. |
 | FindCoordinator | 1-3 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
@@ -129,17 +141,19 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | SyncGroup | 0-5 | `assignment` | The leader's assignment for this member, and the generation's protocol. |
 | SyncGroup | 1-5 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | SyncGroup | 5 | `protocol_type`, `protocol_name` | The leader's assignment for this member, and the generation's protocol. |
-| DescribeGroups | 0-5 | `groups.error_code` | The outcome. |
-| DescribeGroups | 0-5 | `groups.group_id` | As in the request. |
-| DescribeGroups | 0-5 | `groups.group_state`, `groups.protocol_type`, `groups.protocol_data`, `groups.members.member_id`, `groups.members.client_id`, `groups.members.client_host`, `groups.members.member_metadata`, `groups.members.member_assignment` | The group as its coordinator has it. An unknown one is `Dead`. Only a stable one has a protocol and assignments, as on Kafka. |
-| DescribeGroups | 1-5 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| DescribeGroups | 3-5 | `groups.authorized_operations` | **Was "not asked for".** Describe, read and delete, since only a group's users can describe it. Deleting a group from before the cluster had tokens needs an administrator all the same. |
-| DescribeGroups | 4-5 | `groups.members.group_instance_id` | The group as its coordinator has it. An unknown one is `Dead`. Only a stable one has a protocol and assignments, as on Kafka. |
-| ListGroups | 0-4 | `error_code` | The outcome. |
-| ListGroups | 0-4 | `groups.group_id` | The Kafka groups that this node coordinates and the token may see. |
-| ListGroups | 0-4 | `groups.protocol_type` | **Was always `consumer`.** That of the members. A group without members holds only consumers' offsets. |
-| ListGroups | 1-4 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| ListGroups | 4 | `groups.group_state` | **Was `Stable` during a rebalance.** The coordinator's phase. |
+| DescribeGroups | 1-6 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| DescribeGroups | 0-6 | `groups.error_code` | The outcome. |
+| DescribeGroups | 6 | `groups.error_message` | The cause of an error. |
+| DescribeGroups | 0-6 | `groups.group_id` | As in the request. |
+| DescribeGroups | 0-6 | `groups.group_state`, `groups.protocol_type`, `groups.protocol_data`, `groups.members.member_id`, `groups.members.client_id`, `groups.members.client_host`, `groups.members.member_metadata`, `groups.members.member_assignment` | The group as its coordinator has it. An unknown one is `Dead`. Only a stable one has a protocol and assignments, as on Kafka. |
+| DescribeGroups | 4-6 | `groups.members.group_instance_id` | The group as its coordinator has it. An unknown one is `Dead`. Only a stable one has a protocol and assignments, as on Kafka. |
+| DescribeGroups | 3-6 | `groups.authorized_operations` | **Was "not asked for".** Describe, read and delete, since only a group's users can describe it. Deleting a group from before the cluster had tokens needs an administrator all the same. |
+| ListGroups | 1-5 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| ListGroups | 0-5 | `error_code` | The outcome. |
+| ListGroups | 0-5 | `groups.group_id` | The Kafka groups that this node coordinates and the token may see. |
+| ListGroups | 0-5 | `groups.protocol_type` | **Was always `consumer`.** That of the members. A group without members holds only consumers' offsets. |
+| ListGroups | 4-5 | `groups.group_state` | **Was `Stable` during a rebalance.** The coordinator's phase. |
+| ListGroups | 5 | `groups.group_type` | `consumer` while the members use that protocol. An empty group is `classic`, and takes either kind. |
 | SaslHandshake | 0-1 | `error_code` | The outcome. |
 | SaslHandshake | 0-1 | `mechanisms` | `PLAIN`. |
 | ApiVersions | 0-3 | `error_code` | The outcome. |
@@ -182,4 +196,12 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | ConsumerGroupHeartbeat | 0-1 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | ConsumerGroupHeartbeat | 0-1 | `error_code` | The outcome. |
 | ConsumerGroupHeartbeat | 0-1 | `error_message` | The cause of an error. |
-| ConsumerGroupHeartbeat | 0-1 | `member_id`, `member_epoch`, `heartbeat_interval_ms`, `assignment.topic_partitions.topic_id`, `assignment.topic_partitions.partitions` | Unset. The error is always `UNSUPPORTED_VERSION`, as from a Kafka that has this protocol turned off. |
+| ConsumerGroupHeartbeat | 0-1 | `member_id`, `member_epoch`, `assignment.topic_partitions.topic_id`, `assignment.topic_partitions.partitions` | The member's lease, once that is stored. |
+| ConsumerGroupHeartbeat | 0-1 | `heartbeat_interval_ms` | 1,000, or 200 while the member is not at its target. |
+| ConsumerGroupDescribe | 0-1 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| ConsumerGroupDescribe | 0-1 | `groups.error_code` | The outcome. |
+| ConsumerGroupDescribe | 0-1 | `groups.error_message` | The cause of an error. |
+| ConsumerGroupDescribe | 0-1 | `groups.group_id`, `groups.group_state`, `groups.assignor_name`, `groups.members.member_id`, `groups.members.instance_id`, `groups.members.rack_id`, `groups.members.member_epoch`, `groups.members.client_id`, `groups.members.client_host`, `groups.members.subscribed_topic_names`, `groups.members.subscribed_topic_regex`, `groups.members.assignment.topic_partitions.topic_id`, `groups.members.assignment.topic_partitions.topic_name`, `groups.members.assignment.topic_partitions.partitions`, `groups.members.target_assignment.topic_partitions.topic_id`, `groups.members.target_assignment.topic_partitions.topic_name`, `groups.members.target_assignment.topic_partitions.partitions` | The group as its coordinator has it. |
+| ConsumerGroupDescribe | 0-1 | `groups.group_epoch`, `groups.assignment_epoch` | The highest epoch given out. Targets are never behind it. A member's own epoch rises only when its partitions change. |
+| ConsumerGroupDescribe | 1 | `groups.members.member_type` | The group as its coordinator has it. |
+| ConsumerGroupDescribe | 0-1 | `groups.authorized_operations` | As in DescribeGroups. |

@@ -116,10 +116,11 @@ final class Fetch {
         call.requireFew(call.request().topics(), FetchTopic::partitions);
         Fetch fetch = new Fetch(call);
         for (FetchTopic topic : call.request().topics()) {
-            FetchableTopicResponse answers = new FetchableTopicResponse().setTopic(topic.topic());
+            String name = TopicIds.nameOrAlias(topic.topic(), topic.topicId());
+            FetchableTopicResponse answers = new FetchableTopicResponse().setTopic(name).setTopicId(topic.topicId());
             fetch.reply.responses().add(answers);
             for (FetchPartition asked : topic.partitions()) {
-                answers.partitions().add(fetch.add(new TopicPartition(topic.topic(), asked.partition()), asked));
+                answers.partitions().add(fetch.add(new TopicPartition(name, asked.partition()), asked));
             }
         }
         fetch.sortByTurn();
@@ -335,9 +336,10 @@ final class Fetch {
         for (Item item : items) {
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
-                call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
-                item.answer.setErrorCode(
-                        KafkaErrors.ofFetching(item.refusal, call).code());
+                call.complain("cannot read %s-%d: %s"
+                        .formatted(call.caller().nameOf(item.name.topic()), item.name.partition(), item.refusal.getMessage()));
+                Errors error = KafkaErrors.ofFetching(item.refusal, call);
+                item.answer.setErrorCode((TopicIds.idIn(item.name.topic()) == null ? error : KafkaErrors.byId(error)).code());
             }
         }
         if (call.isFromLibrdkafka()) {

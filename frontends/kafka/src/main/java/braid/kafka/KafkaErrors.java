@@ -43,6 +43,11 @@ final class KafkaErrors {
         };
     }
 
+    /** Returns the error for a topic that was asked for by its id. */
+    static Errors byId(Errors error) {
+        return error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.UNKNOWN_TOPIC_ID : error;
+    }
+
     /** MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. */
     static Errors ofFetching(BraidException why, Call<?> call) {
         Errors error = ofReading(why);

@@ -30,6 +30,6 @@ class ApisTest {
                 }
             }
         }
-        assertThat(answered).hasSize(23);
+        assertThat(answered).hasSize(24);
     }
 }

@@ -101,20 +101,6 @@ class DescriptionsTest extends ClusterFixture {
     }
 
     @Test
-    void consumerOfTheNewGroupProtocolIsToldToUseTheClassicOne() {
-        cluster.createTable("modern", 1);
-        try (var consumer = cluster.consumer("group.id", "modern", "group.protocol", "consumer")) {
-            consumer.subscribe(List.of("modern"));
-
-            assertThatThrownBy(() -> consumer.poll(TestCluster.PATIENCE))
-                    .hasStackTraceContaining("group.protocol=classic");
-        }
-        TestCluster.await(
-                "the log's line",
-                () -> IntStream.range(0, 3).anyMatch(node -> cluster.hasLogged(node, "group.protocol=classic")));
-    }
-
-    @Test
     void producerOfTheOldMessageFormatIsDisconnectedForThatReason() throws Exception {
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
             // A frame with only a header: Produce, version 2.

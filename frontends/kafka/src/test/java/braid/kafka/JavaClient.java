@@ -13,7 +13,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** {@code produce|consume SERVERS TOPIC}, with the lines that {@link StockClient} describes. */
+/** {@code produce|consume SERVERS TOPIC [GROUP_PROTOCOL]}, with the lines that {@link StockClient} describes. */
 public final class JavaClient {
     private JavaClient() {}
 
@@ -21,7 +21,7 @@ public final class JavaClient {
         if (arguments[0].equals("produce")) {
             produce(arguments[1], arguments[2]);
         } else {
-            consume(arguments[1], arguments[2]);
+            consume(arguments[1], arguments[2], arguments.length > 3 ? arguments[3] : "classic");
         }
     }
 
@@ -40,9 +40,9 @@ public final class JavaClient {
         }
     }
 
-    private static void consume(String servers, String topic) {
+    private static void consume(String servers, String topic, String protocol) {
         Map<String, Object> settings =
-                Map.of("bootstrap.servers", servers, "group.id", topic, "auto.offset.reset", "earliest");
+                Map.of("bootstrap.servers", servers, "group.id", topic, "auto.offset.reset", "earliest", "group.protocol", protocol);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(topic));
             while (true) {

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -102,22 +104,23 @@ class RecoveryTest {
         }
     }
 
-    @Test
-    void everyGroupIsStoppedByARestoreUntilItIsResumed(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(strings = {"classic", "consumer"})
+    void everyGroupIsStoppedByARestoreUntilItIsResumed(String protocol, @TempDir Path folder) {
         try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
             cluster.createTable("orders", 1);
             cluster.write("orders", 0, 10);
-            try (var idle = memberOf(cluster, "idle")) {
+            try (var idle = memberOf(cluster, "idle", protocol)) {
                 assertThat(TestCluster.take(idle, 10)).hasSize(10);
             }
-            try (var busy = memberOf(cluster, "busy")) {
+            try (var busy = memberOf(cluster, "busy", protocol)) {
                 assertThat(TestCluster.take(busy, 10)).hasSize(10);
                 busy.commitSync();
                 restartAll(cluster, cluster.nodes::copyDisk);
                 cluster.write("orders", 10, 20);
                 assertThat(TestCluster.take(busy, 10)).hasSize(10);
             }
-            try (var lost = memberOf(cluster, "lost")) {
+            try (var lost = memberOf(cluster, "lost", protocol)) {
                 assertThat(TestCluster.take(lost, 20)).hasSize(20);
             }
             restore(cluster);
@@ -125,12 +128,13 @@ class RecoveryTest {
                 var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
             }
 
+            String stop = protocol.equals("classic") ? Errors.TOPIC_AUTHORIZATION_FAILED.message() : "braid group resume";
             for (String group : List.of("idle", "busy", "lost")) {
-                try (var member = memberOf(cluster, group)) {
+                try (var member = memberOf(cluster, group, protocol)) {
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
-                            .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                            .hasMessageContaining(stop);
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
-                            .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                            .hasMessageContaining(stop);
                     cluster.braid.await(cluster.braid.groups().resume(group));
                     int unread = group.equals("lost") ? 11 : 1;
                     assertThat(TestCluster.take(member, unread))
@@ -140,7 +144,7 @@ class RecoveryTest {
                 }
             }
             cluster.braid.await(cluster.braid.admin().acceptNewGroups(List.of("lost"), List.of()));
-            try (var member = memberOf(cluster, "new")) {
+            try (var member = memberOf(cluster, "new", protocol)) {
                 assertThat(TestCluster.take(member, 11)).hasSize(11);
             }
         }
@@ -197,9 +201,10 @@ class RecoveryTest {
         cluster.braid.await(cluster.braid.admin().awaitReady());
     }
 
-    private static KafkaConsumer<String, String> memberOf(TestCluster cluster, String group) {
-        var consumer =
-                cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "session.timeout.ms", 10_000);
+    private static KafkaConsumer<String, String> memberOf(TestCluster cluster, String group, String protocol) {
+        var consumer = protocol.equals("classic")
+                ? cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "session.timeout.ms", 10_000)
+                : cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "group.protocol", protocol);
         consumer.subscribe(List.of("orders"));
         return consumer;
     }

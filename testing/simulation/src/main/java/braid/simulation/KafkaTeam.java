@@ -20,7 +20,9 @@ record KafkaTeam(
         /** Moves its offset between a partition's ends, and hides the errors of fetches. */
         SARAMA,
         /** Moves its offset too, and reports only the third refused join in a row. */
-        KAFKA_GO
+        KAFKA_GO,
+        /** librdkafka with {@code group.protocol=consumer}. */
+        CONSUMER_PROTOCOL
     }
 
     static KafkaTeam of(SimCluster cluster, Feed feed, boolean seesAll) {

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import org.apache.kafka.common.Uuid;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 import static java.util.Objects.requireNonNull;
@@ -151,9 +152,10 @@ final class SimKafkaConsumer {
                 .setPartition(partition)
                 .setFetchOffset(offset)
                 .setPartitionMaxBytes(maxBytes);
-        FetchRequestData request = pace.duplicate()
-                .setTopics(List.of(new FetchTopic().setTopic(feed.name()).setPartitions(List.of(asked))));
-        return client.call(address, request, cluster.pick(List.of(4, 11, 12)), FetchResponseData.class)
+        int version = cluster.pick(List.of(4, 12, 18));
+        var topic = new FetchTopic().setTopic(feed.name()).setTopicId(new Uuid(feed.identity(), feed.id()));
+        FetchRequestData request = pace.duplicate().setTopics(List.of(topic.setPartitions(List.of(asked))));
+        return client.call(address, request, version, FetchResponseData.class)
                 .thenAccept(
                         reply -> onFetched(reply.responses().get(0).partitions().get(0)));
     }

@@ -1,5 +1,9 @@
 package braid.simulation;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.Optional;
 import static braid.model.Invariants.check;
 import static braid.simulation.KafkaTeam.Client.KAFKA_GO;
 import static braid.simulation.KafkaTeam.Client.LIBRDKAFKA;
@@ -51,7 +55,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 
-/** A member of a Kafka consumer group. It commits with each heartbeat, and joins anew after any trouble. */
+/** A member of a Kafka consumer group. It commits with each heartbeat, and joins anew after any trouble, unless it has a {@link SimLease}. */
 final class SimKafkaMember {
     private static final int SESSION_MILLIS = 2_000;
     private static final long HEARTBEAT_MICROS = 300_000;
@@ -59,6 +63,7 @@ final class SimKafkaMember {
             Errors.MEMBER_ID_REQUIRED,
             Errors.REBALANCE_IN_PROGRESS,
             Errors.ILLEGAL_GENERATION,
+            Errors.FENCED_MEMBER_EPOCH,
             Errors.UNKNOWN_MEMBER_ID);
 
     final SimHost host;
@@ -70,6 +75,7 @@ final class SimKafkaMember {
     private final SimKafkaClient client;
     private final Map<Integer, Long> ownCommits = new HashMap<>();
     private final BitSet withoutOffset = new BitSet();
+    private final @Nullable SimLease lease;
     private String coordinator = "";
     private String id = "";
     private int generation;
@@ -83,7 +89,8 @@ final class SimKafkaMember {
         this.topic = team.feed().name();
         this.host = cluster.newHost("member");
         this.client = new SimKafkaClient(cluster, host);
-        client.introduceAs(team.client() == LIBRDKAFKA ? "librdkafka" : "");
+        this.lease = team.client() == KafkaTeam.Client.CONSUMER_PROTOCOL ? new SimLease(team) : null;
+        client.introduceAs(isLibrdkafka() ? "librdkafka" : "");
         host.loop().execute(this::join);
     }
 
@@ -93,7 +100,15 @@ final class SimKafkaMember {
                 .formatted(host.name(), team.client(), generation, coordinator, consumers, withoutOffset);
     }
 
+    private boolean isLibrdkafka() {
+        return team.client() == LIBRDKAFKA || lease != null;
+    }
+
     private void join() {
+        if (lease != null) {
+            keepOn(findCoordinator().thenCompose(found -> heartbeat()));
+            return;
+        }
         keepOn(findCoordinator()
                 .thenCompose(found -> askToJoin())
                 .thenCompose(this::sync)
@@ -108,12 +123,23 @@ final class SimKafkaMember {
                         .schedule(HEARTBEAT_MICROS, () -> keepOn(commit().thenCompose(saved -> heartbeat()))),
                 trouble -> {
                     noteRefusedFetches();
-                    consumers.forEach(SimKafkaConsumer::stop);
-                    consumers.forEach(consumer -> consumer.reading.onAbandoned());
-                    consumers.clear();
+                    if (lease != null && trouble.code() == ErrorCode.FENCED) {
+                        lease.lose();
+                    }
+                    keepOnly(partition -> lease != null && lease.owns(partition));
                     coordinator = trouble.code() == ErrorCode.FENCED ? coordinator : "";
                     host.loop().schedule(coordinator.isEmpty() ? SimKafkaClient.BACKOFF_MICROS : 0, this::join);
                 });
+    }
+
+    private void keepOnly(IntPredicate isOwn) {
+        for (SimKafkaConsumer consumer : List.copyOf(consumers)) {
+            if (!isOwn.test(consumer.partition)) {
+                consumer.stop();
+                consumer.reading.onAbandoned();
+                consumers.remove(consumer);
+            }
+        }
     }
 
     private CompletableFuture<Void> findCoordinator() {
@@ -176,12 +202,16 @@ final class SimKafkaMember {
 
     private CompletableFuture<Void> resume(SyncGroupResponseData synced) {
         require(synced.errorCode());
-        List<Integer> partitions =
-                ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment())).partitions().stream()
+        return resume(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment())).partitions().stream()
                         .map(TopicPartition::partition)
-                        .toList();
+                        .toList());
+    }
+
+    private CompletableFuture<Void> resume(List<Integer> partitions) {
         long[] acknowledged = team.committed().clone();
-        resumedAfter = acknowledged;
+        long[] before = resumedAfter;
+        resumedAfter = acknowledged.clone();
+        consumers.forEach(kept -> resumedAfter[kept.partition] = before[kept.partition]);
         var request = new OffsetFetchRequestData()
                 .setGroupId(team.name())
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(partitions)));
@@ -203,7 +233,7 @@ final class SimKafkaMember {
                                 stored,
                                 acknowledged[partition]);
                         starts.add(
-                                team.client() != LIBRDKAFKA
+                                !isLibrdkafka()
                                         ? betweenTheEnds(partition, offset)
                                         : completedFuture(offset));
                     }
@@ -235,11 +265,10 @@ final class SimKafkaMember {
     }
 
     private void consume(int partition, long start) {
-        int seat = consumers.size();
         ownCommits.put(partition, start);
         long[] due = {start};
         consumers.add(new SimKafkaConsumer(cluster, host, team.feed(), partition, start, write -> {
-            long offset = consumers.get(seat).offset() - 1;
+            long offset = consumerOf(partition).orElseThrow().offset() - 1;
             team.log().onSkipped(partition, due[0] < 0 ? offset : due[0], offset);
             team.log().onRecord(partition, offset, write);
             due[0] = offset + 1;
@@ -248,6 +277,12 @@ final class SimKafkaMember {
                 whole.onProcessed(write);
             }
         }));
+    }
+
+    private Optional<SimKafkaConsumer> consumerOf(int partition) {
+        return consumers.stream()
+                .filter(consumer -> consumer.partition == partition)
+                .findAny();
     }
 
     /** sarama must be told by its coordinator, but for a start that it has chosen itself, which only it knows. */
@@ -269,15 +304,21 @@ final class SimKafkaMember {
         if (offsets.isEmpty()) {
             return completedFuture(null);
         }
+        boolean isStale =
+                offsets.stream().anyMatch(offset -> lease != null && lease.isSupersededIn(offset.partitionIndex()));
         var request = new OffsetCommitRequestData()
                 .setGroupId(team.name())
                 .setMemberId(id)
                 .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(offsets)));
-        return client.call(coordinator, request, 8, OffsetCommitResponseData.class)
+        return client.call(coordinator, request, lease == null ? 8 : 9, OffsetCommitResponseData.class)
                 .thenAccept(reply -> {
                     for (int i = 0; i < offsets.size(); i++) {
                         require(reply.topics().get(0).partitions().get(i).errorCode());
+                        check(
+                                !isStale || cluster.history.loss() != null,
+                                "A member committed in a partition that another has been given",
+                                this);
                         int partition = offsets.get(i).partitionIndex();
                         ownCommits.put(partition, offsets.get(i).committedOffset());
                         withoutOffset.clear(partition);
@@ -288,7 +329,29 @@ final class SimKafkaMember {
                 });
     }
 
+    private CompletableFuture<Void> renew(SimLease held) {
+        id = host.name();
+        return client.call(coordinator, held.nextHeartbeat(id), 1, ConsumerGroupHeartbeatResponseData.class)
+                .thenCompose(reply -> {
+                    if (reply.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
+                        team.log().onJoinRefused();
+                        throw new BraidException(ErrorCode.UNAVAILABLE, "The join was refused.");
+                    }
+                    require(reply.errorCode());
+                    List<Integer> gained = held.onAnswer(reply).stream()
+                            .filter(partition -> consumerOf(partition).isEmpty())
+                            .toList();
+                    generation = held.epoch();
+                    noteRefusedFetches();
+                    keepOnly(held::owns);
+                    return gained.isEmpty() ? completedFuture(null) : resume(gained);
+                });
+    }
+
     private CompletableFuture<Void> heartbeat() {
+        if (lease != null) {
+            return renew(lease);
+        }
         var request = new HeartbeatRequestData()
                 .setGroupId(team.name())
                 .setMemberId(id)
@@ -300,6 +363,9 @@ final class SimKafkaMember {
     /** Throws {@code FENCED} if the member must join again, and another refusal if it must look for its coordinator. */
     private void require(short code) {
         Errors error = unlessRetriable(code);
+        if (error == Errors.STALE_MEMBER_EPOCH) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, error.name());
+        }
         if (JOIN_AGAIN.contains(error)) {
             id = error == Errors.UNKNOWN_MEMBER_ID ? "" : id;
             throw new BraidException(ErrorCode.FENCED, error.name());

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.KafkaChecks.DrawLine;
@@ -243,6 +245,33 @@ final class KafkaMembersTest extends Story {
         return Errors.forCode(
                 world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), sync, 3, SyncGroupResponseData.class))
                         .errorCode());
+    }
+
+    @Test
+    void aSessionOfTheConsumerProtocolDoesNotBeginAnewWithTheNextCoordinator() {
+        pass(10); // The classic member drops out.
+        assertThat(joinAs("dead")).isEqualTo(Errors.NONE);
+        pass(30);
+        node(coordinator).host.kill();
+        node(coordinator).restart();
+        awaitHealth();
+        assertThat(joinAs("next")).isEqualTo(Errors.NONE);
+        assertThat(workers()).containsExactlyInAnyOrder("dead", "next");
+
+        pass(20);
+
+        assertThat(workers()).containsExactly("next");
+    }
+
+    private Errors joinAs(String member) {
+        var beat = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(member)
+                .setRebalanceTimeoutMs(1000)
+                .setSubscribedTopicNames(List.of());
+        return Errors.forCode(world.await(kafka.call(
+                        SimNode.kafkaAddressOf(coordinator), beat, 1, ConsumerGroupHeartbeatResponseData.class))
+                .errorCode());
     }
 
     private Errors heartbeat() {

@@ -24,6 +24,7 @@ public final class KafkaGroupLog {
     private final List<Delivery> deliveries = new ArrayList<>();
     private final Map<Integer, BitSet> positions = new HashMap<>();
     private final Map<Integer, Integer> firstCommits = new HashMap<>();
+    private final Map<Integer, Integer> lastGrants = new HashMap<>();
     private @Nullable Delivery firstUnpermitted;
     private boolean isDeclared;
     private boolean isTold;
@@ -45,6 +46,15 @@ public final class KafkaGroupLog {
                 !isDeclared || history.loss() != null,
                 "A declared Kafka group was left to choose its start",
                 partition);
+    }
+
+    /** A member of the consumer protocol has been given a partition. */
+    public void onGranted(int partition, int epoch) {
+        lastGrants.merge(partition, epoch, Math::max);
+    }
+
+    public int lastGrantOf(int partition) {
+        return lastGrants.getOrDefault(partition, 0);
     }
 
     public void onRecord(int partition, long offset, Write write) {
