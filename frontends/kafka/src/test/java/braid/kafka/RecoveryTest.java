@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.ArrayList;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
@@ -128,16 +129,15 @@ class RecoveryTest {
                 var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
             }
 
-            String stop = protocol.equals("classic") ? Errors.TOPIC_AUTHORIZATION_FAILED.message() : "braid group resume";
             for (String group : List.of("idle", "busy", "lost")) {
                 try (var member = memberOf(cluster, group, protocol)) {
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
-                            .hasMessageContaining(stop);
+                            .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
-                            .hasMessageContaining(stop);
+                            .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
                     cluster.braid.await(cluster.braid.groups().resume(group));
                     int unread = group.equals("lost") ? 11 : 1;
-                    assertThat(TestCluster.take(member, unread))
+                    assertThat(protocol.equals("classic") ? TestCluster.take(member, unread) : takeAfterErrors(member, unread))
                             .map(ConsumerRecord::value)
                             .hasSize(unread)
                             .endsWith("later");
@@ -166,6 +166,20 @@ class RecoveryTest {
         assertThat(further.positionOf(4)).isEqualTo(4);
         assertThatThrownBy(() -> further.positionOf(5)).isInstanceOf(BraidException.class);
         assertThatThrownBy(() -> further.positionOf(LEAST_JUMP + 10)).isInstanceOf(BraidException.class);
+    }
+
+    /** Under the consumer protocol, a poll also throws the errors of heartbeats that were refused before it. */
+    private static List<ConsumerRecord<String, String>> takeAfterErrors(KafkaConsumer<String, String> member, int atLeast) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        TestCluster.await(atLeast + " records", () -> {
+            try {
+                member.poll(Duration.ofMillis(100)).forEach(records::add);
+            } catch (TopicAuthorizationException earlier) {
+                assertThat(records).isEmpty();
+            }
+            return records.size() >= atLeast;
+        });
+        return records;
     }
 
     private static void restore(TestCluster cluster) {
