@@ -193,6 +193,12 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | OffsetDelete | 0 | `error_code`, `topics.partitions.error_code` | The outcome. |
 | OffsetDelete | 0 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | OffsetDelete | 0 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
+| DescribeCluster | 0-2 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| DescribeCluster | 0-2 | `error_code` | The outcome. |
+| DescribeCluster | 0-2 | `error_message` | The cause of an error. |
+| DescribeCluster | 1-2 | `endpoint_type` | Brokers'. |
+| DescribeCluster | 0-2 | `cluster_id`, `controller_id`, `brokers.broker_id`, `brokers.host`, `brokers.port`, `brokers.rack`, `cluster_authorized_operations` | As in Metadata. |
+| DescribeCluster | 2 | `brokers.is_fenced` | False: only serving nodes are listed. |
 | ConsumerGroupHeartbeat | 0-1 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | ConsumerGroupHeartbeat | 0-1 | `error_code` | The outcome. |
 | ConsumerGroupHeartbeat | 0-1 | `error_message` | The cause of an error. |

@@ -30,6 +30,6 @@ class ApisTest {
                 }
             }
         }
-        assertThat(answered).hasSize(24);
+        assertThat(answered).hasSize(25);
     }
 }
