@@ -6,15 +6,17 @@ import braid.catalog.Fact;
 import braid.catalog.Schema.Card;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
+import braid.metadata.UsageMeter.NodeUsage;
 import braid.peer.ToShard;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.replication.ReplicaStatus;
+import braid.shard.ShardLoad;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes say to each other about the catalog. Tags 160 to 179, and 442. */
+/** What nodes say to each other about the catalog. Tags 160 to 179, 442 and 1640. */
 public final class ControlProtocol implements Vocabulary.Protocol {
     /** A request for the catalog's leader. */
     public interface ToCatalog<R extends Message> extends ToShard<R> {
@@ -82,6 +84,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
      * @param version the newest cluster version that it speaks
+     * @param loads those of the open shards that it leads
      */
     public record Report(
             int node,
@@ -97,7 +100,13 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<Integer> unreached,
             List<Integer> lostTables,
             Losses losses,
-            int version) {}
+            int version,
+            NodeUsage usage,
+            List<ShardLoad> loads) {}
+
+    /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
+    @Tag(1640)
+    public record ReadLoadsNow() implements ToCatalog<Done> {}
 
     /**
      * What a node keeps of what the cluster has lost.
