@@ -117,7 +117,8 @@ final class Fetch {
         Fetch fetch = new Fetch(call);
         for (FetchTopic topic : call.request().topics()) {
             String name = TopicIds.nameOrAlias(topic.topic(), topic.topicId());
-            FetchableTopicResponse answers = new FetchableTopicResponse().setTopic(name).setTopicId(topic.topicId());
+            FetchableTopicResponse answers =
+                    new FetchableTopicResponse().setTopic(name).setTopicId(topic.topicId());
             fetch.reply.responses().add(answers);
             for (FetchPartition asked : topic.partitions()) {
                 answers.partitions().add(fetch.add(new TopicPartition(name, asked.partition()), asked));
@@ -337,9 +338,13 @@ final class Fetch {
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
                 call.complain("cannot read %s-%d: %s"
-                        .formatted(call.caller().nameOf(item.name.topic()), item.name.partition(), item.refusal.getMessage()));
+                        .formatted(
+                                call.caller().nameOf(item.name.topic()),
+                                item.name.partition(),
+                                item.refusal.getMessage()));
                 Errors error = KafkaErrors.ofFetching(item.refusal, call);
-                item.answer.setErrorCode((TopicIds.idIn(item.name.topic()) == null ? error : KafkaErrors.byId(error)).code());
+                item.answer.setErrorCode(
+                        (TopicIds.idIn(item.name.topic()) == null ? error : KafkaErrors.byId(error)).code());
             }
         }
         if (call.isFromLibrdkafka()) {

@@ -41,8 +41,15 @@ public final class JavaClient {
     }
 
     private static void consume(String servers, String topic, String protocol) {
-        Map<String, Object> settings =
-                Map.of("bootstrap.servers", servers, "group.id", topic, "auto.offset.reset", "earliest", "group.protocol", protocol);
+        Map<String, Object> settings = Map.of(
+                "bootstrap.servers",
+                servers,
+                "group.id",
+                topic,
+                "auto.offset.reset",
+                "earliest",
+                "group.protocol",
+                protocol);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(topic));
             while (true) {

@@ -1,8 +1,5 @@
 package braid.kafka;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -16,6 +13,7 @@ import braid.server.MovedFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,6 +26,8 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery gives the positions of lost changes to others. No offset may carry a consumer past those. */
 class RecoveryTest {
@@ -137,7 +137,10 @@ class RecoveryTest {
                             .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
                     cluster.braid.await(cluster.braid.groups().resume(group));
                     int unread = group.equals("lost") ? 11 : 1;
-                    assertThat(protocol.equals("classic") ? TestCluster.take(member, unread) : takeAfterErrors(member, unread))
+                    assertThat(
+                                    protocol.equals("classic")
+                                            ? TestCluster.take(member, unread)
+                                            : takeAfterErrors(member, unread))
                             .map(ConsumerRecord::value)
                             .hasSize(unread)
                             .endsWith("later");
@@ -169,7 +172,8 @@ class RecoveryTest {
     }
 
     /** Under the consumer protocol, a poll also throws the errors of heartbeats that were refused before it. */
-    private static List<ConsumerRecord<String, String>> takeAfterErrors(KafkaConsumer<String, String> member, int atLeast) {
+    private static List<ConsumerRecord<String, String>> takeAfterErrors(
+            KafkaConsumer<String, String> member, int atLeast) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
         TestCluster.await(atLeast + " records", () -> {
             try {

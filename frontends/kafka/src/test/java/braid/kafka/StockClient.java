@@ -34,7 +34,8 @@ final class StockClient implements AutoCloseable {
         List<String> command(String role, String servers, String topic) {
             return switch (this) {
                 case JAVA -> Programs.java(JavaClient.class.getName(), role, servers, topic);
-                case JAVA_CONSUMER_PROTOCOL -> Programs.java(JavaClient.class.getName(), role, servers, topic, "consumer");
+                case JAVA_CONSUMER_PROTOCOL ->
+                    Programs.java(JavaClient.class.getName(), role, servers, topic, "consumer");
                 case PYTHON -> Programs.python("src/test/clients/client.py", role, servers, topic);
                 case KAFKAJS -> Programs.node("src/test/clients/client.js", role, servers, topic);
                 // Without -E, kcat gives up whenever it has no connection for a moment.

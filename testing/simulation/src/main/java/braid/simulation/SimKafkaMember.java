@@ -1,9 +1,5 @@
 package braid.simulation;
 
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntPredicate;
-import java.util.Optional;
 import static braid.model.Invariants.check;
 import static braid.simulation.KafkaTeam.Client.KAFKA_GO;
 import static braid.simulation.KafkaTeam.Client.LIBRDKAFKA;
@@ -24,13 +20,16 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -54,6 +53,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssi
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** A member of a Kafka consumer group. It commits with each heartbeat, and joins anew after any trouble, unless it has a {@link SimLease}. */
 final class SimKafkaMember {
@@ -203,8 +203,8 @@ final class SimKafkaMember {
     private CompletableFuture<Void> resume(SyncGroupResponseData synced) {
         require(synced.errorCode());
         return resume(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment())).partitions().stream()
-                        .map(TopicPartition::partition)
-                        .toList());
+                .map(TopicPartition::partition)
+                .toList());
     }
 
     private CompletableFuture<Void> resume(List<Integer> partitions) {
@@ -232,10 +232,7 @@ final class SimKafkaMember {
                                 "A commit was lost",
                                 stored,
                                 acknowledged[partition]);
-                        starts.add(
-                                !isLibrdkafka()
-                                        ? betweenTheEnds(partition, offset)
-                                        : completedFuture(offset));
+                        starts.add(!isLibrdkafka() ? betweenTheEnds(partition, offset) : completedFuture(offset));
                     }
                     return Futures.all(starts);
                 })
