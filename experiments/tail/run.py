@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Runs `braid bench` several times, and prints a few lines for each run. See README.md."""
+import collections, glob, json, os, re, statistics, subprocess, sys, threading, time
+
+TMP = os.environ.get("X_TMP", "/tmp/x")
+BACKGROUND = re.compile(r"node-(history|checkp|read|journal-[sk])|C[12] Comp")
+
+
+def read(path):
+    try:
+        return open(path).read()
+    except OSError:
+        return ""
+
+
+def processes(bench):
+    """Returns the benchmark's process and then its nodes, which are its children."""
+    children = [int(pid) for path in glob.glob(f"/proc/{bench}/task/*/children") for pid in read(path).split()]
+    return [bench] + sorted(children)
+
+
+def threads(pids):
+    for place, pid in enumerate(pids):
+        for path in glob.glob(f"/proc/{pid}/task/*"):
+            yield place, path, read(path + "/comm").strip()
+
+
+def accounts(pids):
+    """Returns the seconds that each kind of thread has run, and has waited for a core."""
+    ran, waited = collections.Counter(), collections.Counter()
+    for place, path, name in threads(pids):
+        name = re.sub(r"[-#\d ]+", "", name).replace("node", "").replace("bench", "")[:5] or "loop"
+        fields = read(path + "/schedstat").split() or [0, 0]
+        ran[name if place else name.upper(), place] += int(fields[0]) / 1e9
+        waited[name if place else name.upper(), place] += int(fields[1]) / 1e9
+    return ran, waited
+
+
+def cpu(pids):
+    return sum(sum(map(int, read(f"/proc/{pid}/stat").rsplit(")", 1)[1].split()[11:13])) for pid in pids) / 100
+
+
+def stolen():
+    return int(read("/proc/stat").split()[8]) / 100
+
+
+def pauses(pattern, since, until):
+    lines = [line for path in glob.glob(pattern) for line in open(path)]
+    found = [re.match(r"\[(\d+)ms.*Total: (\d+) ns", line) for line in lines]
+    own = [int(each[2]) / 1e6 for each in found if each and since <= int(each[1]) / 1000 < until and int(each[2]) > 1e6]
+    return f"{len(own)}x{statistics.mean(own):.1f}<{max(own):.0f}" if own else "0"
+
+
+def run(label, *words):
+    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1"}
+    braid, rest, java, show = "./braid", [], [], set()
+    for word in words:
+        key, _, value = word.partition("=")
+        if word[0] == "@":
+            braid = word[1:] + "/braid"
+        elif key in options:
+            options[key] = value
+        elif key == "nodes":
+            rest += ["--set", word]
+        elif re.match(r"-[XD]", word):
+            rest.append("--node-java=" + word)
+        elif word.startswith("c:"):
+            java.append(word[2:])
+        elif re.match(r"(cluster|tuning)\.", word):
+            rest.append("--node-set=" + word)
+        elif word in ("seconds", "stages", "threads"):
+            show.add(word)
+        else:
+            rest.append(word)
+    warm, measure = map(int, options["t"].split("+"))
+    modes, length = options["modes"].split(";"), int(options["slice"])
+    subprocess.run(["rm", "-rf", TMP])
+    os.makedirs(TMP)
+    log = f"-Xlog:safepoint:file={TMP}/%s.log:timemillis"
+    env = dict(os.environ, X_ZERO=f"{TMP}/zero", X_ALL=options["all"], X_MODES=options["modes"], X_SLICE=options["slice"],
+               BRAID_JAVA_OPTS=" ".join(java + [log % "client"]))
+    bench = subprocess.Popen([braid, "bench", f"workloads/{options['w']}.json", "--set", f"warmup_s={warm}", "--set", f"measure_s={measure}",
+                              "--dir", f"{TMP}/c", "--report", f"{TMP}/r.json", "--node-java=" + log % "node%p", *rest],
+                             env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    zero, output = float("inf"), []
+    for line in bench.stdout:
+        output.append(line)
+        if second := re.match(r" *(-?\d+) s ", line):
+            zero = min(zero, time.time() - int(second[1]))
+            if int(second[1]) >= -2:
+                break
+    threading.Thread(target=lambda: output.extend(bench.stdout), daemon=True).start()
+    used = []
+    if zero < float("inf"):
+        open(f"{TMP}/zero", "w").write(str(int(zero * 1000)))
+        pids, idle = processes(bench.pid), False
+        background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
+        first, before, began = accounts(pids), stolen(), time.time()
+        for second in range(measure + 1):
+            time.sleep(max(0, zero + second - time.time() - 0.03))
+            used.append((cpu(pids[1:]), stolen()))
+            if idle != ("idle" in (options["all"] + "," + modes[second // length % len(modes)]).split(",")):
+                idle = not idle
+                for thread in background:
+                    if os.path.exists(f"/proc/{thread}"):
+                        os.sched_setscheduler(thread, os.SCHED_IDLE if idle else os.SCHED_OTHER, os.sched_param(0))
+        last, span = accounts(pids), time.time() - began
+    bench.wait()
+    if not os.path.exists(f"{TMP}/r.json"):
+        print(label, "".join(output)[-500:])
+        return
+    report = json.load(open(f"{TMP}/r.json"))
+    team = next(iter(report["teams"].values()))
+    wait, cores = team["wait_ms"], report["cores"]
+    seconds = [each for each in team["wait_ms_by_second"] if each["count"]]
+    measured = [each for each in seconds if 0 <= each["second"] < measure]
+    print(f"{label} {'ok' if report['ok'] else 'FAILED'} {wait['p50']:.1f}/{wait['p99']:.1f}/{wait['max']:.0f} s99 {statistics.median(each['p99'] for each in measured):.1f}",
+          f"cpu {cores['servers']:.2f}+{cores['clients']:.1f} st {(used[-1][1] - used[0][1]) / measure:.1f}",
+          f"tick {report['server_counters'].get('tick_micros', {}).get('at_end', 0) / report['nodes'] / 1000:.1f} cold {team.get('warmup_wait_ms', {}).get('p99', 0):.0f}",
+          "gc", pauses(f"{TMP}/node*.log", zero, zero + measure), pauses(f"{TMP}/client.log", zero, zero + measure))
+    if "seconds" in show:
+        print(" p99s", *(f"{each['p99']:.0f}" for each in seconds))
+    for place, mode in enumerate(modes if len(modes) > 1 else []):
+        own = [each for each in measured if each["second"] // length % len(modes) == place]
+        tails = [each["p99"] for each in own]
+        print(f" {mode} {statistics.median(each['p50'] for each in own):.1f}/{statistics.median(tails):.1f} ({min(tails):.1f}-{max(tails):.0f})",
+              f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}")
+    if "stages" in show and "trace" in report:
+        print("", *(f"{name[:3]} {stage['mean']:.2f}/{stage['in_slowest']:.1f}" for name, stage in report["trace"]["stages"].items()),
+              "gc", report["trace"]["wait"]["paused_in_slowest"])
+    elif "stages" in show:
+        print("", *(f"{name[:3]} {stage.get('mean')}" for name, stage in report.get("stages_ms", {}).items()))
+    if "threads" in show:
+        ran, waited = collections.Counter(), collections.Counter()
+        for sums, (now, then) in zip((ran, waited), zip(last, first)):
+            for (name, _), amount in (now - then).items():
+                sums[name] += amount / span
+        loops = sorted((amount / span for (name, _), amount in (last[0] - first[0]).items() if name == "loop"), reverse=True)[:3]
+        print("", *(f"{name} {amount:.2f}~{waited[name]:.2f}" for name, amount in ran.most_common(9)), "|", *(f"{each:.2f}" for each in loops))
+
+
+groups = " | ".join(sys.argv[1:]).split("| // |")
+turn = len(read(TMP + ".turn")) if len(groups) > 1 else 0
+if len(groups) > 1:
+    open(TMP + ".turn", "a").write(".")
+for each in (groups[turn] if turn < len(groups) else "").split("|"):
+    if each.split():
+        run(*each.split())
+        sys.stdout.flush()
