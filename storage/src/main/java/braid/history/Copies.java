@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows
@@ -64,9 +63,15 @@ public final class Copies {
         return onCopier(view -> {
             Shape shape = wholeFile(view, stamp);
             int end = Math.min(firstPart + mostParts, shape.outline.parts());
-            long bytes = IntStream.range(firstPart, end)
-                    .mapToLong(part -> read(shape, part).length())
-                    .sum();
+            long bytes = HistoryFile.use(archive.disk(), shard, shape.outline.start(), file -> {
+                long sum = 0;
+                for (int part = firstPart; part < end; part++) {
+                    sum += part == 0
+                            ? file.wholeHeader().length()
+                            : file.checkWindow(shape.offsets[part - 1], shape.outline.stampAfter(part - 1));
+                }
+                return sum;
+            });
             return new Checked(shape.outline, end, bytes);
         });
     }

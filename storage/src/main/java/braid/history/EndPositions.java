@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.host.Background;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.wire.ByteReader;
@@ -89,6 +90,9 @@ public final class EndPositions {
         long stamp = 0;
         long partition = 0;
         for (ByteReader in = bytes.reader(); in.hasRemaining(); count++) {
+            if (count % 1024 == 0) {
+                Background.giveWay();
+            }
             stamp += in.readVarint();
             partition += in.readSigned();
             sink.accept(stamp, partition, in.readVarint());

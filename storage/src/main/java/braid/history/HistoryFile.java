@@ -90,6 +90,7 @@ final class HistoryFile implements Closeable {
     private final long start;
     private final @Nullable String otherName;
     private final LongConsumer onRead;
+    private final ReadBuffer buffer = new ReadBuffer();
     private Disk.@Nullable File file;
     private long size;
     private Disk.@Nullable File segment;
@@ -204,6 +205,14 @@ final class HistoryFile implements Closeable {
         return window(extent.offset(), extent.after());
     }
 
+    /** Checks all of such a window, and returns its size. It may overwrite whatever has been read before. */
+    long checkWindow(long offset, long after) throws IOException {
+        buffer.recycle();
+        Window window = window(offset, after);
+        window.check(this);
+        return window.endOffset() - offset;
+    }
+
     /** Finds the first windows by following their directories from the header. */
     List<Extent> windows(int count) throws IOException {
         List<Extent> windows = new ArrayList<>();
@@ -316,10 +325,10 @@ final class HistoryFile implements Closeable {
     }
 
     private Bytes read(Disk.File from, long offset, long length) throws IOException {
-        byte[] bytes = new byte[(int) length];
-        from.read(offset, bytes, 0, bytes.length);
+        Bytes bytes = buffer.take((int) length);
+        from.read(offset, bytes.array(), bytes.offset(), bytes.length());
         onRead.accept(length);
-        return Bytes.of(bytes);
+        return bytes;
     }
 
     private Trailer trailer() throws IOException {

@@ -52,6 +52,18 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
         return selection;
     }
 
+    /** Reads all its blocks and bodies, and throws if one is damaged. */
+    void check(HistoryFile file) throws IOException {
+        long at = blocksOffset;
+        for (Block block : directory.blocks()) {
+            Bytes stored = readBlock(file, block, at);
+            if (block.codec() == null) {
+                Bodies.load(file, StoredPiece.decode(stored, at + block.storedBytes()));
+            }
+            at += block.totalBytes();
+        }
+    }
+
     /** Returns the window as it is stored, with no holes, having checked all of it. */
     Bytes readWhole(HistoryFile file) throws IOException {
         return readWhole(file, false, PartitionSet.NONE);

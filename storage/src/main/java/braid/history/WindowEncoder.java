@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.host.Background;
 import braid.history.WindowDirectory.Block;
 import braid.history.WindowDirectory.Entry;
 import braid.journal.RecordAddress;
@@ -73,7 +74,7 @@ final class WindowEncoder {
         if (compressedLessOthers > 0) {
             addAsTheyAre(pieces);
         } else {
-            addByPartition(Piece.runsOf(pieces.stream().map(Logged::piece).toList()));
+            addByPartition(pieces);
         }
     }
 
@@ -86,6 +87,7 @@ final class WindowEncoder {
         int listAt = contents.size();
         int bodyBytes = 0;
         for (Logged logged : pieces) {
+            Background.giveWay();
             Piece piece = logged.piece.compressed();
             Bytes body = piece.body();
             new StoredPiece(piece.withBody(Bytes.EMPTY), body.length(), body.checksum(), logged.address, 0)
@@ -113,12 +115,15 @@ final class WindowEncoder {
         return listed;
     }
 
-    private void addByPartition(List<Run> runs) {
+    private void addByPartition(List<Logged> pieces) {
         Long2ObjectHashMap<List<Run>> byPartition = new Long2ObjectHashMap<>();
-        for (Run run : runs) {
+        for (Logged logged : pieces) {
+            Background.giveWay();
+            for (Run run : Piece.runsOf(List.of(logged.piece))) {
             byPartition
                     .computeIfAbsent(run.partition(), (long partition) -> new ArrayList<>())
                     .add(run);
+            }
         }
         long[] partitions = byPartition.keySet().stream().mapToLong(id -> id).toArray();
         Arrays.sort(partitions);
@@ -150,6 +155,7 @@ final class WindowEncoder {
     }
 
     private void endBlock() {
+        Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(raw.view());
         Bytes block = small.bytes();
         contents.add(new Content(block, false));

@@ -4,6 +4,7 @@ import static braid.latest.ValueFileWriter.BLOCK_HEADER_BYTES;
 import static braid.latest.ValueFileWriter.PARTITION_BYTES;
 import static braid.latest.ValueFileWriter.SEQUENCE_BYTES;
 
+import braid.host.Background;
 import braid.host.Disk;
 import braid.model.PartitionIds;
 import braid.wire.ByteReader;
@@ -130,7 +131,7 @@ final class FileRows extends Rows {
     }
 
     private byte[] expand(Part part, long at, byte[] buffer) {
-
+        Background.giveWay();
         byte[] into = buffer.length >= part.rawLength ? buffer : new byte[part.rawLength + part.rawLength / 8];
         part.codec.expand(pages.read(at, part.length), into, 0, part.rawLength);
         return into;

@@ -1,5 +1,6 @@
 package braid.latest;
 
+import braid.host.Background;
 import braid.model.ChangeFormat;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -49,7 +50,7 @@ final class LogRows extends Rows {
     private static List<Run> byPartition(List<Piece> pieces) {
         Long2ObjectHashMap<List<Run>> ofPartition = new Long2ObjectHashMap<>();
         for (Piece piece : pieces) {
-
+            Background.giveWay();
             for (Run run : Piece.runsOf(List.of(piece))) {
                 ofPartition
                         .computeIfAbsent(run.partition(), (long first) -> new ArrayList<>(2))

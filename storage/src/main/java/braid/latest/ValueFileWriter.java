@@ -1,5 +1,6 @@
 package braid.latest;
 
+import braid.host.Background;
 import braid.host.Disk;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -131,7 +132,7 @@ final class ValueFileWriter {
     }
 
     private Bytes compressAndDescribe(ByteWriter part) {
-
+        Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());
         unwritten.writeFixed(small.bytes().length(), Integer.BYTES);

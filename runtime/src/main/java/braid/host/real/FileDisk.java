@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import braid.host.Background;
 import braid.host.Disk;
 import braid.wire.Bytes;
 import java.io.Closeable;
@@ -191,6 +192,7 @@ public final class FileDisk implements Disk, Closeable {
         @Override
         public void read(long position, byte[] into, int offset, int length) throws IOException {
             for (int done = 0; done < length; ) {
+                Background.giveWay();
                 int count = channel.read(part(into, offset + done, length - done), position + done);
                 if (count < 0) {
                     throw new EOFException(name + " ends before byte " + (position + length));

@@ -1,5 +1,7 @@
 package braid.host.real;
 
+import java.util.concurrent.ThreadFactory;
+import braid.host.Background;
 import braid.host.ComputePool;
 import braid.host.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,7 +25,14 @@ final class ThreadWorker implements ComputePool {
     ThreadWorker(Loop loop, String name, int threads) {
         this.loop = loop;
         this.threads = threads;
-        this.thread = Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true));
+        ThreadFactory factory = new DefaultThreadFactory(name, true);
+        this.thread = Executors.newFixedThreadPool(threads, work -> factory.newThread(() -> runInBackground(work)));
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Nothing but the wait of others depends on it.
+    private static void runInBackground(Runnable work) {
+        Background.enter(new Yields(System::nanoTime, Thread::yield)::yieldIfDue);
+        work.run();
     }
 
     @Override
