@@ -44,11 +44,54 @@ def stolen():
     return int(read("/proc/stat").split()[8]) / 100
 
 
+def troubles():
+    """Returns the kernel's counts of what can hold up a connection or a thread for long."""
+    rows = [line.split() for name in ("netstat", "snmp") for line in open("/proc/net/" + name)]
+    counts = {name: int(value) for names, values in zip(rows[::2], rows[1::2]) for name, value in zip(names[1:], values[1:])}
+    counts |= {line.split()[0]: int(line.split()[1]) for line in open("/proc/vmstat")}
+    return collections.Counter({name: count for name, count in counts.items() if re.search("^RetransSegs|TCPTimeouts|Drop$|Pruned|ToZeroWindow|compact_stall|allocstall", name)})
+
+
 def pauses(pattern, since, until):
     lines = [line for path in glob.glob(pattern) for line in open(path)]
     found = [re.match(r"\[(\d+)ms.*Total: (\d+) ns", line) for line in lines]
     own = [int(each[2]) / 1e6 for each in found if each and since <= int(each[1]) / 1000 < until and int(each[2]) > 1e6]
     return f"{len(own)}x{statistics.mean(own):.1f}<{max(own):.0f}" if own else "0"
+
+
+def profile(pids, event, seconds):
+    """Records the benchmark and its busiest nodes with async-profiler, and returns each one's stacks."""
+    def tell(command):
+        for each in [subprocess.Popen(["jcmd", str(pid), "JVMTI.agent_load", os.environ["X_PROFILER"], f'"{command},total,threads,file={TMP}/{pid}.{event}"'],
+                                      stdout=subprocess.DEVNULL) for pid in pids]:
+            each.wait()
+    tell("start,event=" + ("alloc" if event == "alloc" else "ctimer,interval=1ms"))
+    time.sleep(seconds)
+    tell("stop,collapsed")
+    return [[(line.rsplit(" ", 1)[0].split(";"), int(line.rsplit(" ", 1)[1]) / seconds) for line in read(f"{TMP}/{pid}.{event}").splitlines()] for pid in pids]
+
+
+def own_frames(frames):
+    return [re.sub(r".*/", "", frame) for frame in frames if re.match(r"braid/|.*(epollWait0|eventFdWrite|Unsafe.unpark|writeAddress|recvAddress|LZ4_)", frame)
+            and not re.search(r"[lL]ambda|NettyLoop|Format[.$]|Formats\$|Futures|\bDispatcher|Bridged|Mailbox|Link[.$]|Records|ResumingEpoll|OpenGuard|wire/Byte|ThreadWorker", frame)]
+
+
+def describe_time(stacks, thread):
+    tree, total = collections.Counter(), 0
+    for (name, *frames), amount in stacks:
+        if re.search(thread, name):
+            own, total = own_frames(frames), total + amount
+            for depth in range(len(own)):
+                tree[tuple(own[:depth + 1])] += amount
+    shown = [path for path in sorted(tree) if tree[path] >= total * 0.017 and not (len(path) > 1 and tree[path] > 0.9 * tree[path[:-1]])]
+    return f"{thread} {total / 1e9:.2f}: " + " ".join(f"{len(path)}{path[-1][:30]} {100 * tree[path] / total:.0f}" for path in shown)
+
+
+def describe_garbage(stacks):
+    places = collections.Counter()
+    for (_, *frames), amount in stacks:
+        places["<".join(own_frames(frames)[:-3:-1]).replace("_[i]", "").replace("braid.", "")] += amount / 1e6
+    return f"MB/s {sum(places.values()):.0f}: " + " ".join(f"{place} {amount:.0f}" for place, amount in places.most_common(14))
 
 
 def run(label, *words):
@@ -68,7 +111,7 @@ def run(label, *words):
             java.append(word[2:])
         elif re.match(r"(cluster|tuning)\.", word):
             rest.append("--node-set=" + word)
-        elif word in ("seconds", "stages", "threads"):
+        elif word in ("seconds", "stages", "threads", "prof"):
             show.add(word)
         else:
             rest.append(word)
@@ -87,15 +130,21 @@ def run(label, *words):
         output.append(line)
         if second := re.match(r" *(-?\d+) s ", line):
             zero = min(zero, time.time() - int(second[1]))
-            if int(second[1]) >= -2:
+            if int(second[1]) >= (-11 if "prof" in show else -2):
                 break
     threading.Thread(target=lambda: output.extend(bench.stdout), daemon=True).start()
     used = []
     if zero < float("inf"):
         open(f"{TMP}/zero", "w").write(str(int(zero * 1000)))
         pids, idle = processes(bench.pid), False
+        if "prof" in show:
+            nodes = sorted(pids[1:], key=lambda pid: -sum(amount for (name, _), amount in accounts([0, pid])[0].items() if name == "loop"))
+            chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid]
+            for stacks, thread in zip(profile(chosen, "time", 4), (r"node-\d", r"node-\d", "live")):
+                print(describe_time(stacks, thread))
+            print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
         background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
-        first, before, began = accounts(pids), stolen(), time.time()
+        first, before, began = accounts(pids), troubles(), time.time()
         for second in range(measure + 1):
             time.sleep(max(0, zero + second - time.time() - 0.03))
             used.append((cpu(pids[1:]), stolen()))
@@ -104,7 +153,7 @@ def run(label, *words):
                 for thread in background:
                     if os.path.exists(f"/proc/{thread}"):
                         os.sched_setscheduler(thread, os.SCHED_IDLE if idle else os.SCHED_OTHER, os.sched_param(0))
-        last, span = accounts(pids), time.time() - began
+        last, span, trouble = accounts(pids), time.time() - began, troubles() - before
     bench.wait()
     if not os.path.exists(f"{TMP}/r.json"):
         print(label, "".join(output)[-500:])
@@ -127,7 +176,7 @@ def run(label, *words):
               f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}")
     if "stages" in show and "trace" in report:
         print("", *(f"{name[:3]} {stage['mean']:.2f}/{stage['in_slowest']:.1f}" for name, stage in report["trace"]["stages"].items()),
-              "gc", report["trace"]["wait"]["paused_in_slowest"])
+              "gc", report["trace"]["wait"]["paused_in_slowest"], *(f"{name}={count}" for name, count in trouble.items()))
     elif "stages" in show:
         print("", *(f"{name[:3]} {stage.get('mean')}" for name, stage in report.get("stages_ms", {}).items()))
     if "threads" in show:
@@ -139,11 +188,6 @@ def run(label, *words):
         print("", *(f"{name} {amount:.2f}~{waited[name]:.2f}" for name, amount in ran.most_common(9)), "|", *(f"{each:.2f}" for each in loops))
 
 
-groups = " | ".join(sys.argv[1:]).split("| // |")
-turn = len(read(TMP + ".turn")) if len(groups) > 1 else 0
-if len(groups) > 1:
-    open(TMP + ".turn", "a").write(".")
-for each in (groups[turn] if turn < len(groups) else "").split("|"):
-    if each.split():
-        run(*each.split())
-        sys.stdout.flush()
+for each in sys.argv[1:]:
+    run(*each.split())
+    sys.stdout.flush()
