@@ -109,7 +109,7 @@ public final class Router {
         Branch root = tree().root();
         // One that has just enough does not change its way with every reading.
         long enough = (long) root.leaders().size() * WORTH_A_MESSAGE_BYTES / (writer.direct() ? 2 : 1);
-        boolean direct = root.leaders().size() == 1 || writer.bytesInATick() >= enough;
+        boolean direct = hasLoneLeader() || writer.bytesInATick() >= enough;
         List<Route> routes = direct
                 ? routesToLeaders()
                 : List.of(new Route(0, addresses(inOrder(proxiesOf(root), writer.dice(), writer.zone()))));
@@ -154,7 +154,7 @@ public final class Router {
     /** Returns the nodes that should send a branch's streams to readers: those with no other work, if there are enough. */
     List<Integer> relaysOf(Branch branch) {
         List<Integer> free = new ArrayList<>(followersOf(branch));
-        for (int level = 0; level <= tree().top(); level++) {
+        for (int level = 0; level <= tree().top() && !hasLoneLeader(); level++) {
             free.removeAll(proxiesOf(tree().branchOf(branch.firstShard(), level)).inUse);
         }
         free.removeAll(branch.leaders());
@@ -167,6 +167,11 @@ public final class Router {
 
     List<String> addresses(Collection<Integer> nodes) {
         return nodes.stream().map(catalog::addressOf).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns whether one node leads all shards. Writers then go straight to it, so no node works as a proxy. */
+    private boolean hasLoneLeader() {
+        return tree().root().leaders().size() == 1;
     }
 
     private boolean knows(int shard) {
