@@ -161,9 +161,13 @@ public final class ChangeFormat {
         if (!hasKey() && keyLength > 0) {
             throw new MalformedException("A change has a key, and says that it has none");
         }
-        checkHeaderCount(headerCount());
-        for (ByteReader in = nullHeaders().reader(); in.hasRemaining(); ) {
-            long unused = in.readVarint();
+        if (headersLength > 0) {
+            checkHeaderCount(headerCount());
+        }
+        if ((flags & NULL_HEADERS) != 0) {
+            for (ByteReader in = nullHeaders.reader(); in.hasRemaining(); ) {
+                long unused = in.readVarint();
+            }
         }
     }
 

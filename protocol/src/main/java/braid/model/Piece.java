@@ -39,6 +39,11 @@ public record Piece(
     public static final Comparator<Piece> STREAM_ORDER =
             (a, b) -> a.stamp != b.stamp ? Long.compare(a.stamp, b.stamp) : Long.compare(a.partition, b.partition);
 
+    private static final int UNPACKED_BYTES = 64 << 10;
+
+    /** Where pieces are joined to be compressed. */
+    private static final ThreadLocal<ByteWriter> UNPACKED = ThreadLocal.withInitial(() -> new ByteWriter(UNPACKED_BYTES));
+
     static final Fields<Piece> FIELDS = new Fields<>() {
         @Override
         public void write(ByteWriter out, Piece piece) {
@@ -170,7 +175,8 @@ public record Piece(
             rawBytes += piece.rawBytes;
         }
         Builder packed = new Builder(indexBytes);
-        ByteWriter body = new ByteWriter(rawBytes);
+        ByteWriter body = rawBytes <= UNPACKED_BYTES ? UNPACKED.get() : new ByteWriter(rawBytes);
+        body.clear();
         for (Piece piece : pieces) {
             for (RunIndex run = piece.runIndex(); run.next(); ) {
                 packed.add(run.stamp(), run.partition(), run.firstSequence(), run.count(), run.length());

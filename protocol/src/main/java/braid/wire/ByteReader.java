@@ -10,6 +10,7 @@ public final class ByteReader {
     private int limit;
     private long decodedBytes;
     private long decodedLimit = Long.MAX_VALUE;
+    private boolean shared;
 
     public ByteReader(byte[] array, int offset, int length) {
         this.array = array;
@@ -27,7 +28,13 @@ public final class ByteReader {
         return decodedBytes;
     }
 
+    /** Returns whether something that was read may refer to the array. If not, the array can be used again. */
+    public boolean hasShared() {
+        return shared;
+    }
+
     public byte[] array() {
+        shared = true;
         return array;
     }
 
@@ -112,6 +119,7 @@ public final class ByteReader {
     /** Returns the next bytes, without copying them. */
     public Bytes readRaw(int length) {
         skip(length);
+        shared = true;
         return new Bytes(array, position - length, length);
     }
 
@@ -121,7 +129,9 @@ public final class ByteReader {
 
     /** Reads a value from the next sized part. The value keeps few other bytes in memory, as with {@link Bytes#toKeep}. */
     public <T> T readToKeep(Fields<T> fields) {
+        boolean hadShared = shared;
         ByteReader part = readSized().toKeep().reader();
+        shared = hadShared || part.array == array;
         part.decodedBytes = decodedBytes;
         part.decodedLimit = decodedLimit;
         try {

@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,7 @@ public final class FrameReader {
 
     /** Returns the next frame, or null once the input is used up. Throws {@link MalformedException}. */
     public byte @Nullable [] next(ByteBuf in) {
-        while (lengthRead < LENGTH_BYTES && in.isReadable()) {
-            length = (length << 8) | in.readUnsignedByte();
-            if (++lengthRead == LENGTH_BYTES) {
-                checkLength(length, limit);
-            }
-        }
-        if (lengthRead < LENGTH_BYTES) {
+        if (!readLength(in)) {
             return null;
         }
         int missing = length - unfinished.size();
@@ -40,6 +35,29 @@ public final class FrameReader {
         lengthRead = 0;
         length = 0;
         return unfinished.finish(in, missing);
+    }
+
+    /** Copies the next frame into a buffer, if it fits, has at least so many bytes and lies whole in the input. Otherwise returns null. */
+    @Nullable
+    Bytes nextInto(byte[] buffer, int leastBytes, ByteBuf in) {
+        if (!readLength(in) || unfinished.size() > 0 || length < leastBytes || length > Math.min(buffer.length, in.readableBytes())) {
+            return null;
+        }
+        Bytes frame = new Bytes(buffer, 0, length);
+        in.readBytes(buffer, 0, length);
+        lengthRead = 0;
+        length = 0;
+        return frame;
+    }
+
+    private boolean readLength(ByteBuf in) {
+        while (lengthRead < LENGTH_BYTES && in.isReadable()) {
+            length = (length << 8) | in.readUnsignedByte();
+            if (++lengthRead == LENGTH_BYTES) {
+                checkLength(length, limit);
+            }
+        }
+        return lengthRead == LENGTH_BYTES;
     }
 
     /** Returns the declared length of the frame that is arriving, or 0 between frames. */

@@ -49,19 +49,30 @@ final class Frames {
 
         final long call;
 
-        private TooLarge(byte[] frame, MalformedException cause) {
+        private TooLarge(Bytes frame, MalformedException cause) {
             super(cause.getMessage(), cause);
-            call = Bytes.of(frame).reader().readSigned();
+            call = frame.reader().readSigned();
         }
     }
 
     /** Cuts one connection's input into envelopes. */
     static final class Decoder {
+        /**
+         * A message of several pages copies each out of its frame. Such frames would be nearly half of a reader's garbage, so they
+         * are decoded in this array.
+         */
+        private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[96 << 10]);
+
+        private static final int LEAST_BORROWED_BYTES = 2 << 10;
+
         final FrameReader frames;
 
         private int preambleRead;
         private long decodedLimit = CLIENT_DECODED_BYTES;
         private long lastBytes;
+
+        /** Whether the last message of that size refers to its frame. The next one then probably will too. */
+        private boolean sharesFrames = true;
 
         Decoder(MemoryBudget.Share unfinished) {
             frames = new FrameReader(unfinished, Limits.FRAME_BYTES);
@@ -80,11 +91,20 @@ final class Frames {
         /** Returns the next envelope, or null once the input is used up. Throws {@link MalformedException}. */
         @Nullable
         Envelope next(ByteBuf in) {
-            byte[] frame = readPreamble(in) ? frames.next(in) : null;
-            if (frame == null) {
+            if (!readPreamble(in)) {
                 return null;
             }
-            ByteReader reader = new ByteReader(frame, 0, frame.length);
+            Bytes borrowed = sharesFrames ? null : frames.nextInto(SCRATCH.get(), LEAST_BORROWED_BYTES, in);
+            if (borrowed != null) {
+                Envelope envelope = decode(borrowed);
+                return sharesFrames ? decode(Bytes.of(borrowed.copy())) : envelope;
+            }
+            byte[] frame = frames.next(in);
+            return frame == null ? null : decode(Bytes.of(frame));
+        }
+
+        private Envelope decode(Bytes frame) {
+            ByteReader reader = frame.reader();
             reader.limitDecoded(decodedLimit);
             Envelope envelope;
             try {
@@ -93,10 +113,13 @@ final class Frames {
                 throw reader.decodedBytes() > decodedLimit ? new TooLarge(frame, bad) : bad;
             }
             if (envelope.message() instanceof Hello) {
-                FrameReader.checkLength(
-                        frame.length, HandshakeLimits.FRAME_BYTES); // It is kept as long as its connection.
+                // It is kept as long as its connection.
+                FrameReader.checkLength(frame.length(), HandshakeLimits.FRAME_BYTES);
             }
-            lastBytes = frame.length + reader.decodedBytes();
+            lastBytes = frame.length() + reader.decodedBytes();
+            if (frame.length() >= LEAST_BORROWED_BYTES) {
+                sharesFrames = reader.hasShared();
+            }
             return envelope;
         }
 
