@@ -42,7 +42,8 @@ public record Piece(
     private static final int UNPACKED_BYTES = 64 << 10;
 
     /** Where pieces are joined to be compressed. */
-    private static final ThreadLocal<ByteWriter> UNPACKED = ThreadLocal.withInitial(() -> new ByteWriter(UNPACKED_BYTES));
+    private static final ThreadLocal<ByteWriter> UNPACKED =
+            ThreadLocal.withInitial(() -> new ByteWriter(UNPACKED_BYTES));
 
     static final Fields<Piece> FIELDS = new Fields<>() {
         @Override

@@ -1,8 +1,8 @@
 package braid.history;
 
-import braid.host.Background;
 import braid.history.WindowDirectory.Block;
 import braid.history.WindowDirectory.Entry;
+import braid.host.Background;
 import braid.journal.RecordAddress;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -120,9 +120,9 @@ final class WindowEncoder {
         for (Logged logged : pieces) {
             Background.giveWay();
             for (Run run : Piece.runsOf(List.of(logged.piece))) {
-            byPartition
-                    .computeIfAbsent(run.partition(), (long partition) -> new ArrayList<>())
-                    .add(run);
+                byPartition
+                        .computeIfAbsent(run.partition(), (long partition) -> new ArrayList<>())
+                        .add(run);
             }
         }
         long[] partitions = byPartition.keySet().stream().mapToLong(id -> id).toArray();

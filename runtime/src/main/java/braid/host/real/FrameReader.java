@@ -40,7 +40,10 @@ public final class FrameReader {
     /** Copies the next frame into a buffer, if it fits, has at least so many bytes and lies whole in the input. Otherwise returns null. */
     @Nullable
     Bytes nextInto(byte[] buffer, int leastBytes, ByteBuf in) {
-        if (!readLength(in) || unfinished.size() > 0 || length < leastBytes || length > Math.min(buffer.length, in.readableBytes())) {
+        if (!readLength(in)
+                || unfinished.size() > 0
+                || length < leastBytes
+                || length > Math.min(buffer.length, in.readableBytes())) {
             return null;
         }
         Bytes frame = new Bytes(buffer, 0, length);

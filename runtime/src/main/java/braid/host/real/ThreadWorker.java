@@ -1,6 +1,5 @@
 package braid.host.real;
 
-import java.util.concurrent.ThreadFactory;
 import braid.host.Background;
 import braid.host.ComputePool;
 import braid.host.Loop;
@@ -13,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** A worker on daemon threads of its own. With more than one, its jobs finish in any order. */

@@ -28,7 +28,8 @@ class FramesTest {
         Frames.Encoder encoder = new Frames.Encoder();
         for (int i = 0; i < 400; i++) {
             // A page of over 85 KiB fills so much of the reused array that it is not copied out.
-            sent.add(new Envelope(0, random.nextInt(4) == 0 ? pages(1, 110 << 10) : pages(1 + random.nextInt(8), 6 << 10)));
+            sent.add(new Envelope(
+                    0, random.nextInt(4) == 0 ? pages(1, 110 << 10) : pages(1 + random.nextInt(8), 6 << 10)));
             encoder.encode(sent.get(i)).forEach(part -> wire.writeBytes(part.array(), part.offset(), part.length()));
         }
 
