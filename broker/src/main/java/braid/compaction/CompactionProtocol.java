@@ -24,9 +24,12 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     @Tag(1484)
     public record SnapshotReserved(long from, long through) implements Message {}
 
-    /** Succeeds once a shard has compacted some tables up to a snapshot's stamp, and has found that nothing is missing. */
+    /**
+     * Succeeds once a shard has compacted some tables up to a snapshot's stamp, and has found that nothing is missing. One that has
+     * passed its values on asks those of its successors that have some of the given slots.
+     */
     @Tag(1485)
-    public record RequireComplete(int shard, List<Integer> tables, long stamp) implements ToShard<Done> {}
+    public record RequireComplete(int shard, List<Integer> tables, long stamp, long fromSlot, long toSlot) implements ToShard<Done> {}
 
     /**
      * Asks for the next rows of one table as of a position's stamp, from that position up to a partition.

@@ -105,7 +105,7 @@ final class SnapshotService {
                         closed -> {
                             shard.span().requireReaching(point);
                             return Futures.all(request.tables().stream()
-                                    .map(table -> requireComplete(new TableValues(shard, table), point))
+                                    .map(table -> requireComplete(new TableValues(shard, table), request))
                                     .toList());
                         },
                         context.loop())
@@ -113,12 +113,15 @@ final class SnapshotService {
     }
 
     /** Only a flush finds a record without a key. An ended shard that has given up its files has passed that on with them. */
-    private CompletableFuture<Void> requireComplete(TableValues values, long point) {
+    private CompletableFuture<Void> requireComplete(TableValues values, RequireComplete request) {
+        long point = request.stamp();
         RangeMove move = values.shard().span().endedFor();
         if (move != null && values.isReleased()) {
+            // Each slot takes one way only. Otherwise the questions would double with every split and merge.
             return Futures.all(move.successors().stream()
+                            .filter(next -> next.from() < request.toSlot() && request.fromSlot() < next.to())
                             .map(next -> context.leaders()
-                                    .call(new RequireComplete(next.shard(), List.of(values.table()), point)))
+                                    .call(new RequireComplete(next.shard(), List.of(values.table()), point, Math.max(request.fromSlot(), next.from()), Math.min(request.toSlot(), next.to()))))
                             .toList())
                     .thenRun(() -> {});
         }

@@ -33,7 +33,7 @@ final class CompleteSnapshots {
         CompletableFuture<?> answer = answers.get(snapshot);
         if (answer == null || answer.isCompletedExceptionally()) {
             answer = Futures.all(map.at(stamp).shards().stream()
-                    .map(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
+                    .map(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp, 0, Long.MAX_VALUE)))
                     .toList());
             answers.put(snapshot, answer);
             if (answers.size() > MOST_REMEMBERED) {
