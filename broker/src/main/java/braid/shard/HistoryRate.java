@@ -28,6 +28,9 @@ final class HistoryRate {
     /** The wait may rise by half a tick, and always by this much. A whole delivery takes over a tick, so it rises by under half. */
     private static final long LEAST_ALLOWED_MICROS = 2_000;
 
+    /** It may also rise by this many times its usual change between healthy periods, or chance alone would hold the rate down. */
+    private static final int DEVIATIONS = 3;
+
     private static final long NO_WAIT = Long.MIN_VALUE;
 
     private final Loop loop;
@@ -38,6 +41,7 @@ final class HistoryRate {
     private long periodStart;
     private long longestWait = NO_WAIT;
     private long healthyWait = NO_WAIT;
+    private long healthyDeviation;
     private long bytesRead;
 
     HistoryRate(Loop loop, LongSupplier tickMicros, LongSupplier writeRate, long startBytesPerSecond) {
@@ -71,12 +75,13 @@ final class HistoryRate {
         double lowest = (double) startRate / RANGE + writeRate.getAsLong();
         if (bytesRead == 0) {
             rate += (startRate - rate) / SMOOTHING;
+            learnTheDeviation();
             learnWhatIsHealthy();
         } else if (areLiveReadersHurt()) {
             if (Math.min(rate, used) < lowest * RISE) {
                 learnWhatIsHealthy();
             }
-            rate = Math.min(rate, used) * FALL;
+            rate = Math.max(rate * FALL, Math.min(rate, used)) * FALL;
         } else if (used > rate / 2 && (longestWait == NO_WAIT || healthyWait != NO_WAIT)) {
             rate = Math.min((double) startRate * RANGE, rate * RISE);
         }
@@ -92,9 +97,21 @@ final class HistoryRate {
         }
     }
 
+    /** One long stall must not excuse much. */
+    private void learnTheDeviation() {
+        if (longestWait != NO_WAIT && healthyWait != NO_WAIT) {
+            long deviation = Math.min(allowedRise(), Math.abs(longestWait - healthyWait));
+            healthyDeviation += (deviation - healthyDeviation) / SMOOTHING;
+        }
+    }
+
+    private long allowedRise() {
+        return Math.max(LEAST_ALLOWED_MICROS, tickMicros.getAsLong() / 2);
+    }
+
     private boolean areLiveReadersHurt() {
         return longestWait != NO_WAIT
                 && healthyWait != NO_WAIT
-                && longestWait - healthyWait > Math.max(LEAST_ALLOWED_MICROS, tickMicros.getAsLong() / 2);
+                && longestWait - healthyWait > allowedRise() + DEVIATIONS * healthyDeviation;
     }
 }

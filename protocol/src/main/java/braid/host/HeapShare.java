@@ -34,6 +34,8 @@ public enum HeapShare {
     /** Reads of history files that the loop has not taken yet. */
     HISTORY_READS(8, 128),
     HISTORY_READ_AHEAD(8, 256),
+    /** The windows that are loaded side by side for a reader that is far behind. */
+    HISTORY_PREFETCHED(32, 512),
     /** Files' headers and summaries. */
     HISTORY_INDEXES(16, 128),
     /** Each of these: the changes that are being compacted, the keys that workers compare, and the places of snapshots' readers. */

@@ -30,22 +30,18 @@ public final class Archive {
     /** Several, so that one can compress while others wait for the disk. */
     private static final int WRITERS = 4;
 
-    private static final int READERS = 2;
-    private static final int MAX_WAITING_READS = 4096;
-
     private final Host host;
     private final Disk disk;
     private final Supplier<Dates> dates;
     private final RunningClock clock;
     private final int windowsPerFile;
     private final LongAdder bytesRead = new LongAdder();
-    private final List<HistoryReader> readers = new ArrayList<>();
+    private final ReadWorkers readers;
+    private final Prefetcher prefetcher;
     private final List<History> histories = new ArrayList<>();
     private final Set<Sealer> waitingForRoom = new HashSet<>();
     private final Map<Integer, WatchedWorker> writeLanes = new HashMap<>();
-    private final Map<Integer, ReadLane> readLanes = new HashMap<>();
     private final Map<String, WatchedWorker> otherLanes = new HashMap<>();
-    private int waitingReads;
     private long editions;
     private long bytesRewritten;
     private int lastSegmentWithDeletions;
@@ -57,14 +53,15 @@ public final class Archive {
         this.dates = dates;
         this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
-        for (int i = 0; i < READERS; i++) {
-            readers.add(new HistoryReader(
-                    disk,
-                    visits,
-                    bytesRead,
-                    () -> HeapShare.HISTORY_READ_AHEAD.of(host, readAheadBytes) / READERS,
-                    () -> HeapShare.HISTORY_INDEXES.of(host) / READERS));
-        }
+        this.readers = new ReadWorkers(
+                host,
+                new HistoryReader(
+                        disk,
+                        visits,
+                        bytesRead,
+                        () -> HeapShare.HISTORY_READ_AHEAD.of(host, readAheadBytes),
+                        () -> HeapShare.HISTORY_INDEXES.of(host)));
+        this.prefetcher = new Prefetcher(host.loop(), readers, () -> HeapShare.HISTORY_PREFETCHED.of(host));
     }
 
     /** Opens a shard's history as of a durable checkpoint. Touches the disk only in the background. */
@@ -113,7 +110,7 @@ public final class Archive {
     }
 
     public boolean areReadsHung() {
-        return readLanes.values().stream().anyMatch(ReadLane::isHung);
+        return readers.isHung();
     }
 
     void setWaitingForRoom(Sealer sealer, boolean waiting) {
@@ -168,21 +165,12 @@ public final class Archive {
         return host.worker("history-copy");
     }
 
-    /** Runs a reader's job. Jobs are short and taken in turn, and a reader has one at a time, so readers share fairly. */
-    <T> CompletableFuture<T> read(int shard, Function<HistoryReader, T> job) {
-        if (waitingReads == MAX_WAITING_READS) {
-            return Futures.refused(ErrorCode.OVERLOADED, "Too many readers are waiting for this node's history.");
-        }
-        int lane = Math.floorMod(shard, READERS);
-        HistoryReader reader = readers.get(lane);
-        waitingReads++;
-        return readLanes
-                .computeIfAbsent(
-                        lane,
-                        first -> new ReadLane(
-                                watched("history-read-" + lane), () -> HeapShare.HISTORY_READS.of(host) / READERS))
-                .submit(() -> job.apply(reader))
-                .whenComplete((result, error) -> waitingReads--);
+    ReadWorkers readers() {
+        return readers;
+    }
+
+    Prefetcher prefetcher() {
+        return prefetcher;
     }
 
     /** Any shard's trimmed files may be what stands between a seal and the room that it needs. */

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A map that is bounded in bytes, and drops what was used longest ago. */
+/** A map that is bounded in bytes, and drops what was used longest ago. Safe on any thread. */
 final class Cache<K, V> {
     /** What has not been asked for in this many look-ups has lost its reader. */
     private static final int PATIENCE = 4096;
@@ -20,7 +20,7 @@ final class Cache<K, V> {
     }
 
     @Nullable
-    V get(K key) {
+    synchronized V get(K key) {
         lookUps++;
         Slot<V> slot = slots.get(key);
         if (slot == null) {
@@ -30,7 +30,7 @@ final class Cache<K, V> {
         return slot.value;
     }
 
-    void put(K key, V value, long valueBytes) {
+    synchronized void put(K key, V value, long valueBytes) {
         remove(key);
         slots.put(key, new Slot<>(value, valueBytes, lookUps));
         bytes += valueBytes;
@@ -47,7 +47,7 @@ final class Cache<K, V> {
         }
     }
 
-    void remove(K key) {
+    synchronized void remove(K key) {
         Slot<V> slot = slots.remove(key);
         if (slot != null) {
             bytes -= slot.bytes;
@@ -55,7 +55,7 @@ final class Cache<K, V> {
     }
 
     /** Returns the size at which the values of all the keys in use, and of one more, would fit. */
-    long fairShareBytes() {
+    synchronized long fairShareBytes() {
         return capacityBytes.getAsLong() / (slots.size() + 1);
     }
 

@@ -204,7 +204,7 @@ public final class History {
 
     /** Reads up to a stamp or the end of the durable history, whichever comes first. */
     public CompletableFuture<RunCollector> read(PartitionSet partitions, Position after, long through, int maxBytes) {
-        return ask((reader, historyView) -> reader.read(historyView, partitions, after, through, maxBytes));
+        return answer(historyView -> archive.prefetcher().read(historyView, partitions, after, through, maxBytes));
     }
 
     public CompletableFuture<Long> earliest(PartitionSet partitions) {
@@ -396,7 +396,11 @@ public final class History {
     }
 
     private <T> CompletableFuture<T> ask(BiFunction<HistoryReader, HistoryView, T> question) {
-        return guarded(historyView -> archive.read(shard, reader -> question.apply(reader, historyView)))
+        return answer(historyView -> archive.readers().submit(reader -> question.apply(reader, historyView)));
+    }
+
+    private <T> CompletableFuture<T> answer(Function<HistoryView, CompletableFuture<T>> job) {
+        return guarded(job)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.cause(error) instanceof TrimmedException trimmed
                                 ? trimmed.refusal(archive.dates())

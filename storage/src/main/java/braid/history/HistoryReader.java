@@ -16,13 +16,14 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
-/** Answers readers from history files. Belongs to one worker, and serves many shards from the same caches. */
+/** Answers readers from history files. Any worker may call, and all shards share its caches. */
 final class HistoryReader {
     /** A read stops after this many summaries and windows, so that a long search takes turns with other readers. */
     private static final int STEPS = 64;
 
-    private static final int INDEX_CACHE_BYTES = 2 << 20;
+    private static final int INDEX_CACHE_BYTES = 4 << 20;
 
     private record FileKey(long edition, long start, int openWindows) {}
 
@@ -73,6 +74,16 @@ final class HistoryReader {
         }
         collector.endAt(at.completeStamp());
         return collector;
+    }
+
+    /** Returns the ends of the windows with news after a stamp, as far as their file goes, and then the end of that file. */
+    List<Long> windowEndsAfter(HistoryView historyView, PartitionSet partitions, long stamp) {
+        Route route = routeAfter(historyView, partitions, stamp);
+        long[] ends = route.windows.ends();
+        return IntStream.range(route.windows.windowAfter(stamp), ends.length)
+                .filter(index -> (route.ready >>> index & 1) != 0 || index == ends.length - 1)
+                .mapToObj(index -> ends[index])
+                .toList();
     }
 
     /** Returns the stamp of these partitions' last trimmed change, or 0. */

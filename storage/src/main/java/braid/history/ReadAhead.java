@@ -15,12 +15,18 @@ import java.util.List;
 record ReadAhead(Position after, List<Piece> pieces, long through, long bytes) {
     private static final int PIECE_OVERHEAD_BYTES = 160;
 
+    /** A smaller piece compresses badly, and is left to be packed with its neighbours by the merger. */
+    private static final int COMPRESSED_FROM_BYTES = 4 << 10;
+
     /** Keeps about {@code maxBytes} of some partitions' runs in a window's pieces, and expands no others. */
     static ReadAhead of(Selection selection, Position after, long windowEnd, long maxBytes) {
         List<Piece> window = selection.pieces();
         RunCollector kept = new RunCollector(windowEnd, Long.MAX_VALUE);
         long bytes = PIECE_OVERHEAD_BYTES;
         for (int i = 0; i < window.size() && kept.add(window.get(i), selection::isNews); i++) {
+            if (kept.pieces().get(i).rawBytes() >= COMPRESSED_FROM_BYTES) {
+                kept.pieces().set(i, kept.pieces().get(i).compressedForSending());
+            }
             bytes += kept.pieces().get(i).storedBytes() + PIECE_OVERHEAD_BYTES;
             if (bytes >= maxBytes) {
                 kept.endAt(window.get(i).stamp());

@@ -17,7 +17,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
 
-/** What one reader wants of a window's blocks. The partitions that are ready pick the blocks, and then the pieces. */
+/**
+ * What one reader wants of a window's blocks. The partitions that are ready pick the blocks, and then the pieces. A thread
+ * takes the {@link #pieces} of one selection before it begins another.
+ */
 final class Selection {
     private final HistoryFile file;
     private final long windowAfter;
@@ -26,7 +29,8 @@ final class Selection {
     private final Visits visits;
     private final LongHashSet ready = new LongHashSet();
     private final List<Piece> pieces = new ArrayList<>();
-    private final List<Run> runs = new ArrayList<>();
+    private final RunsByStamp runs = RunsByStamp.empty();
+    private int runsTaken;
 
     Selection(HistoryFile file, long windowAfter, PartitionSet partitions, Position after, Visits visits) {
         this.file = file;
@@ -42,7 +46,7 @@ final class Selection {
 
     /** Takes what is wanted of a block, which ends at an offset. */
     void take(Block block, Bytes stored, long endOffset) throws IOException {
-        int before = pieces.size() + runs.size();
+        int before = pieces.size() + runsTaken;
         block.entriesOf(partitions, visits).stream()
                 .filter(this::isReady)
                 .forEach(entry -> ready.add(entry.partition()));
@@ -51,7 +55,7 @@ final class Selection {
         } else {
             takeRuns(block, block.codec(), stored);
         }
-        if (pieces.size() + runs.size() == before) {
+        if (pieces.size() + runsTaken == before) {
             visits.count(0);
         }
     }
@@ -61,9 +65,7 @@ final class Selection {
      * those out expands them, and a window may expand to thousands of times its size.
      */
     List<Piece> pieces() {
-        runs.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
-        pieces.addAll(Piece.of(runs));
-        runs.clear();
+        runs.drainTo(pieces);
         pieces.sort(Piece.STREAM_ORDER);
         return pieces;
     }
@@ -89,7 +91,7 @@ final class Selection {
 
     private void takeRuns(Block block, Codec codec, Bytes stored) {
         int rawBytes = block.entries().stream().mapToInt(Entry::rawBytes).sum();
-        ByteReader in = codec.expand(stored, rawBytes).reader();
+        ByteReader in = runs.expand(codec, stored, rawBytes);
         for (Entry entry : block.entries()) {
             Bytes log = in.readRaw(entry.rawBytes());
             if (isReady(entry)) {
@@ -104,17 +106,19 @@ final class Selection {
 
     /** Adds one partition's runs after the position, and returns how many there were. */
     private int visit(Entry entry, ByteReader log) {
-        int before = runs.size();
+        int before = runsTaken;
         long stamp = windowAfter;
         long sequence = entry.lastSequence() - entry.changes() + 1;
         while (log.hasRemaining()) {
             stamp += log.readVarint();
-            Run run = new Run(stamp, entry.partition(), sequence, (int) log.readVarint(), log.readSized());
-            sequence += run.count();
-            if (run.endsAfter(after)) {
-                runs.add(run);
+            int count = (int) log.readVarint();
+            Bytes changes = log.readSized();
+            if (after.isBefore(stamp, entry.partition(), sequence + count - 1)) {
+                runs.add(stamp, entry.partition(), sequence, count, changes.offset(), changes.length());
+                runsTaken++;
             }
+            sequence += count;
         }
-        return runs.size() - before;
+        return runsTaken - before;
     }
 }

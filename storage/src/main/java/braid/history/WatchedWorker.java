@@ -48,6 +48,10 @@ final class WatchedWorker implements Worker {
         return result;
     }
 
+    int jobs() {
+        return jobs;
+    }
+
     boolean isHung() {
         if (hasCalled.getAndSet(false)) {
             progressedAt = loop.nowMicros();
