@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Lets one cursor use all of a node's {@link ReadWorkers}. Once a read goes on where another has ended, the following
  * windows are loaded side by side, in <em>segments</em> of whole windows.
  *
- * <p>The node holds at most one segment for each worker, if its heap has room, and readers share those equally. So many readers get none, and
- * need none. A segment that fails is dropped, and the reader meets the cause by itself.
+ * <p>Readers share the workers equally, and get no segments while the heap has no room for them. A segment that fails is
+ * dropped, and the reader meets the cause by itself.
  */
 final class Prefetcher {
     private static final int SEGMENT_BYTES = 1 << 20;
+
+    /** One is read while the next is loaded. Otherwise a merger would wait for each of its shards' windows in turn. */
+    private static final int FEWEST_SEGMENTS = 2;
+
     private static final int MOST_WINDOWS_A_SEGMENT = 16;
 
     /** A reader that has not come back for between one and two of these is forgotten. */
@@ -132,8 +136,9 @@ final class Prefetcher {
     }
 
     private void loadAhead(Scan scan) {
-        long most = Math.min(workers.size(), roomBytes.getAsLong() / (2 * SEGMENT_BYTES));
-        while (scan.loadedThrough < scan.limit && segments < most && scan.segments.size() < most / scans) {
+        while (scan.loadedThrough < scan.limit
+                && segments < roomBytes.getAsLong() / SEGMENT_BYTES
+                && scan.segments.size() < Math.max(FEWEST_SEGMENTS, workers.size() / scans)) {
             scan.ends.removeIf(end -> end <= scan.loadedThrough || end < scan.readThrough);
             if (scan.ends.isEmpty()) {
                 findEnds(scan);
