@@ -117,6 +117,12 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} may miss changes in {{ $value | humanizeDuration }}."
 
+      - alert: BraidCertificateExpiring
+        expr: (braid_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}."
+
       - alert: BraidHandOffHeld
         expr: max by (job, group) (braid_group_held_streams) > 0
         for: 5m

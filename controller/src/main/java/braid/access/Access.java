@@ -21,6 +21,9 @@ public interface Access extends Dispatcher.Guard {
     /** Starts to answer the requests that manage tokens. */
     default void manageWith(Editor editor) {}
 
+    /** Has the catalog record a certificate that this node is about to show, by its hash. Throws if a removal has ended it. */
+    default void renewCertificate(String hash) {}
+
     /** Completes if a token's secret may see everything. It needs no link, which would cost more than a scrape. */
     default CompletableFuture<Void> admitWatcher(String secret) {
         return CompletableFuture.completedFuture(null);

@@ -4,40 +4,40 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Tells the catalog of something in this node's own files. */
 final class Declaration {
     private static final long PAUSE_MICROS = 500_000;
 
     private final NodeContext context;
-    private final ToShard<Done> request;
-    private final BooleanSupplier isRecorded;
+    private final Supplier<Optional<? extends ToShard<Done>>> lacking;
     private boolean underWay;
 
-    private Declaration(NodeContext context, ToShard<Done> request, BooleanSupplier isRecorded) {
+    private Declaration(NodeContext context, Supplier<Optional<? extends ToShard<Done>>> lacking) {
         this.context = context;
-        this.request = request;
-        this.isRecorded = isRecorded;
+        this.lacking = lacking;
     }
 
-    /** Sends a request from now on, whenever this node is a member and the catalog lacks what the request says. */
-    static void keep(NodeContext context, ToShard<Done> request, BooleanSupplier isRecorded) {
-        Declaration declaration = new Declaration(context, request, isRecorded);
+    /** From now on, whenever this node is a member, sends the request that says what the catalog lacks, if there is one. */
+    static Declaration keep(NodeContext context, Supplier<Optional<? extends ToShard<Done>>> lacking) {
+        Declaration declaration = new Declaration(context, lacking);
         context.catalog().onChange(declaration::sendIfDue);
         declaration.sendIfDue();
+        return declaration;
     }
 
-    private void sendIfDue() {
-        if (!underWay
-                && !isRecorded.getAsBoolean()
+    void sendIfDue() {
+        Optional<? extends ToShard<Done>> request = underWay ? Optional.empty() : lacking.get();
+        if (request.isPresent()
                 && context.catalog().members().stream().anyMatch(member -> member.node() == context.self())) {
             underWay = true;
-            context.loop().execute(this::send);
+            context.loop().execute(() -> send(request.get()));
         }
     }
 
-    private void send() {
+    private void send(ToShard<Done> request) {
         Futures.whenDone(context.loop(), context.leaders().call(request), done -> pause(), refusal -> pause());
     }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,7 +53,11 @@ final class NodeCertificates {
     private final Map<Link, String> shown = new LinkedHashMap<>();
     private final Map<String, Integer> removedHolders = new HashMap<>();
     private final HostAdmission admission;
-    private final String own;
+
+    /** The last certificates that this process has shown. The present one comes first. */
+    private List<String> own;
+
+    private @Nullable Declaration declaration;
 
     /** The members' certificates while others must be admitted, and otherwise none. */
     private Set<String> trusted = Set.of();
@@ -63,7 +68,7 @@ final class NodeCertificates {
 
     NodeCertificates(NodeContext context, HostAdmission admission, String own) {
         this.admission = admission;
-        this.own = own;
+        this.own = List.of(own);
         this.context = context;
         this.catalog = context.catalog();
         removedHolders.putAll(findEnded());
@@ -71,7 +76,7 @@ final class NodeCertificates {
         trusted = findTrusted();
         catalog.onChange(() -> {
             trusted = findTrusted();
-            turnAwayUnknown(link -> catalog.members().stream().noneMatch(member -> member.node() == link.node()));
+            turnAwayUnknown(link -> !isMember(link.node()));
         });
         context.loop().every(GRACE_MICROS, () -> {
             turnAwayUnknown(doubtedLastRound::contains);
@@ -85,12 +90,30 @@ final class NodeCertificates {
         editor.onLoss(draft ->
                 draft.put(INCOMPLETE, "", new Incomplete(catalog.recoveries().size())));
         editor.serve(DeclareCertificate.class, declared -> editor.edit(draft -> record(draft, declared)));
-        if (!own.isEmpty()) {
-            Declaration.keep(
-                    context,
-                    new DeclareCertificate(context.self(), own),
-                    () -> usedBy(context.self()).indexOf(own) == 0);
+        if (!own.get(0).isEmpty()) {
+            declaration = Declaration.keep(context, () -> undeclared().map(hash -> new DeclareCertificate(context.self(), hash)));
         }
+    }
+
+    /** Takes note that this node shows another certificate from now on. Throws if that has ended, since declaring it would revive it. */
+    void renew(String hash) {
+        Integer holder = findEnded().get(hash);
+        if (holder != null) {
+            throw ended(holder, ErrorCode.CONFLICT);
+        }
+        own = withPresent(hash, own);
+        if (declaration != null) {
+            declaration.sendIfDue();
+        }
+    }
+
+    /** One that was replaced before the catalog heard of it must end with the node too. The present one is declared last. */
+    private Optional<String> undeclared() {
+        List<String> recorded = usedBy(context.self());
+        return own.stream()
+                .filter(hash -> !recorded.contains(hash))
+                .reduce((newer, older) -> older)
+                .or(() -> Optional.of(own.get(0)).filter(present -> recorded.indexOf(present) != 0));
     }
 
     /** Throws if a link that greets as a node has shown an ended or unadmitted certificate, and closes it if that comes to be so. */
@@ -105,7 +128,7 @@ final class NodeCertificates {
         shown.put(link, hash);
         link.onClosed(reason -> {
             shown.remove(link);
-            if (!hasSaidThatItWaits && HostAdmission.remedyFor(own).equals(reason.getMessage())) {
+            if (!hasSaidThatItWaits && HostAdmission.remedyFor(own.get(0)).equals(reason.getMessage())) {
                 hasSaidThatItWaits = true;
                 LOG.warn("This node waits. {}", reason.getMessage());
             }
@@ -125,7 +148,7 @@ final class NodeCertificates {
         Set<String> known = catalog.members().stream()
                 .flatMap(member -> usedBy(member.node()).stream())
                 .collect(Collectors.toSet());
-        return known.contains(own) ? known : Set.of();
+        return own.stream().anyMatch(known::contains) ? known : Set.of();
     }
 
     /** While a member has yet to declare its certificate, the cluster may only just have been secured. */
@@ -155,11 +178,11 @@ final class NodeCertificates {
     }
 
     private void record(Draft draft, DeclareCertificate declared) {
-        List<String> hashes = Stream.concat(Stream.of(declared.hash()), usedBy(declared.node()).stream())
-                .distinct()
-                .limit(KEPT_A_NODE)
-                .toList();
-        draft.put(USED, declared.node(), new Used(hashes));
+        draft.put(USED, declared.node(), new Used(withPresent(declared.hash(), usedBy(declared.node()))));
+    }
+
+    private static List<String> withPresent(String hash, List<String> earlier) {
+        return Stream.concat(Stream.of(hash), earlier.stream()).distinct().limit(KEPT_A_NODE).toList();
     }
 
     private List<String> usedBy(int node) {
@@ -201,7 +224,9 @@ final class NodeCertificates {
         removedHolders.putAll(ended);
         new LinkedHashMap<>(shown).forEach((link, hash) -> {
             BraidException refusal = refusalOf(link, hash);
-            if (refusal != null) {
+            if (refusal != null && isMember(link.node())) {
+                link.close(); // It may have a new certificate by now, and is told why if it shows this one again.
+            } else if (refusal != null) {
                 link.refuse(refusal);
             }
         });
@@ -210,12 +235,18 @@ final class NodeCertificates {
     /** A conflict stops the node that has dialled. */
     private @Nullable BraidException refusalOf(Link link, String hash) {
         Integer holder = removedHolders.get(hash);
-        return holder == null
-                ? null
-                : new BraidException(
-                        link.isDialled() ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
-                        ("Node %d was removed, which has ended its certificate. To use its host again, delete the host's"
-                                        + " folder in braid-security/hosts, and make another with 'braid security init'.")
-                                .formatted(holder));
+        return holder == null ? null : ended(holder, link.isDialled() ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT);
+    }
+
+    private boolean isMember(int node) {
+        return catalog.members().stream().anyMatch(member -> member.node() == node);
+    }
+
+    private static BraidException ended(int holder, ErrorCode code) {
+        return new BraidException(
+                code,
+                ("Node %d was removed, which has ended its certificate. To use its host again, delete the host's"
+                                + " folder in braid-security/hosts, and make another with 'braid security init'.")
+                        .formatted(holder));
     }
 }

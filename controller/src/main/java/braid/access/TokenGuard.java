@@ -93,6 +93,11 @@ final class TokenGuard implements Access {
     }
 
     @Override
+    public void renewCertificate(String hash) {
+        certificates.renew(hash);
+    }
+
+    @Override
     public void manageWith(Editor editor) {
         Revocations revocations = new Revocations(context);
         revocations.serve(editor);

@@ -23,6 +23,7 @@ import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -78,7 +79,7 @@ final class TokenStore {
     void declareFirst(NodeContext context) {
         DeclareFirstToken own =
                 new DeclareFirstToken(context.self(), security.first().hash());
-        Declaration.keep(context, own, () -> own.equals(catalog.get(FIRST, own.node())));
+        Declaration.keep(context, () -> own.equals(catalog.get(FIRST, own.node())) ? Optional.empty() : Optional.of(own));
     }
 
     private CompletableFuture<?> forgetRemovedNodes(Editor editor) {

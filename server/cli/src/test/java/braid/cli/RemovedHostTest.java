@@ -1,7 +1,9 @@
 package braid.cli;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.host.tls.NodeFolder;
 import braid.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +53,41 @@ final class RemovedHostTest {
                 assertThat(nodes.running()).contains(3);
                 Thread.sleep(100);
             }
+        }
+    }
+
+    @Test
+    void removingANodeEndsTheCertificatesThatItHasReloadedAndStopsNoNodeThatOnceSharedOne(@TempDir Path folder) throws Exception {
+        try (SecuredCluster cluster = new SecuredCluster(folder)) {
+            LocalCluster nodes = cluster.nodes;
+            NodeFolder shared = nodes.authority().host("127.0.0.1");
+            NodeFolder own = nodes.authority().host(HOST);
+            nodes.add(1);
+            nodes.awaitMembers(List.of(3));
+            nodes.kill(3);
+            renewCertificate(nodes);
+            nodes.start(3);
+            nodes.awaitReady();
+
+            renewCertificate(nodes);
+            Files.delete(shared.key());
+            nodes.authority().provide(List.of("127.0.0.1"), List.of());
+            for (int node : nodes.running()) {
+                awaitIn(() -> Files.readString(nodes.log(node)), "Reloaded the certificates");
+            }
+            cluster.admin.await(cluster.admin.admin().remove(3));
+            awaitRefusal(cluster, 1);
+            nodes.wipeDisk(3);
+            set(nodes, "id", "4");
+            nodes.start(3);
+            awaitRefusal(cluster, 2);
+
+            Files.copy(own.certificate(), shared.certificate(), REPLACE_EXISTING);
+            Files.copy(own.key(), shared.key(), REPLACE_EXISTING);
+            awaitIn(() -> Files.readString(nodes.log(0)), "stay in use. Node 3 was removed");
+            nodes.awaitReady();
+            cluster.admin.await(cluster.admin.writer().put("orders", "order-2", "placed"));
+            assertThat(nodes.running()).containsExactly(0, 1, 2);
         }
     }
 

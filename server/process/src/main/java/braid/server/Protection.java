@@ -12,6 +12,7 @@ import braid.host.tls.Secrets;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Token;
+import braid.node.Node;
 import braid.wire.Bytes;
 import io.netty.channel.Channel;
 import java.util.List;
@@ -83,6 +84,15 @@ public final class Protection {
         }
     }
 
+    /** Has a node that has started take renewed certificates. Call it on the node's loop. */
+    void watchCertificates(Node node) {
+        node.context().counters().add(
+                "certificate_expiry_timestamp_seconds", () -> tls == null ? 0 : tls.inUse().expiry().getEpochSecond());
+        if (tls != null) {
+            new CertificateWatch(node.context().host(), tls, node.access()).start();
+        }
+    }
+
     @Nullable
     Security security() {
         return security;
@@ -96,7 +106,7 @@ public final class Protection {
         String frontendsToken = Secrets.newToken();
         Security security = Security.of(Secrets.read(folder.firstTokenHash()), Token.hashOf(frontendsToken));
         NodeTls tls = new NodeTls(folder, advertised);
-        return new Protection(file, tls, security.withCertificate(tls.certificate()), frontendsToken);
+        return new Protection(file, tls, security.withCertificate(tls.inUse().certificate()), frontendsToken);
     }
 
     private static void requireLoopback(Configuration file, String lackAndRemedy) {

@@ -129,6 +129,7 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters(), host.loop(), loops);
+                protection.watchCertificates(node);
                 Tenants tenants = node.context().counters().tenants();
                 long placesOfAPort =
                         sockets.places() / (1 + Frontend.allIn(file).size());
