@@ -59,6 +59,10 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
     boolean secure;
 
+    @Option(names = "--next-release", paramLabel = "JAR", description = "The braid.jar that a roll upgrades nodes to.")
+    @Nullable
+    Path nextRelease;
+
     @Option(names = "--groups", description = "Read as groups even if no event moves partitions.")
     boolean groups;
 
@@ -114,7 +118,7 @@ final class BenchCommand extends BraidCommand {
 
     private Report runLocally(Workload workload) throws IOException, InterruptedException {
         try (LocalNodes nodes =
-                new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure))) {
+                new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure, nextRelease))) {
             boolean passed = false;
             try {
                 Report report = conduct(workload, nodes.servers(), "", nodes, Crew.alone());

@@ -10,10 +10,7 @@ import braid.local.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,21 +36,11 @@ final class LastReleaseIT {
             shell.run("table", "create", "orders", "--partitions", 48).succeeded();
             shell.run("put", "orders", "order-17", "placed").succeeded();
         }
-        Map<Path, Integer> before = checksums();
+        Map<Path, Integer> before = Releases.checksumsIn(folder.resolve("cluster/node0/data"));
 
         assertThat(bash(120, "exec ./braid node run --config cluster/node0/braid.conf"))
                 .contains("UNSUPPORTED_VERSION");
-        assertThat(checksums()).isNotEmpty().isEqualTo(before);
-    }
-
-    private Map<Path, Integer> checksums() throws IOException {
-        Map<Path, Integer> checksums = new TreeMap<>();
-        try (Stream<Path> files = Files.walk(folder.resolve("cluster/node0/data"))) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                checksums.put(file, Arrays.hashCode(Files.readAllBytes(file)));
-            }
-        }
-        return checksums;
+        assertThat(Releases.checksumsIn(folder.resolve("cluster/node0/data"))).isNotEmpty().isEqualTo(before);
     }
 
     /** Returns the output of a script, which must end by itself. */

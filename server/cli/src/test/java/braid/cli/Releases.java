@@ -13,7 +13,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The clusters that earlier releases left in {@code src/test/releases}. */
 final class Releases {
@@ -31,6 +35,16 @@ final class Releases {
                 MovedFolder.accept(data);
             }
         }
+    }
+
+    static Map<Path, Integer> checksumsIn(Path data) throws IOException {
+        Map<Path, Integer> checksums = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(data)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                checksums.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return checksums;
     }
 
     static LocalCluster start(Path folder) throws InterruptedException {

@@ -180,6 +180,12 @@ public final class LocalCluster implements AutoCloseable {
         node(node).awaitEnd();
     }
 
+    /** Ends a node with SIGTERM, and waits until it is gone. */
+    public void stop(int node) {
+        node(node).signal("TERM");
+        node(node).awaitEnd();
+    }
+
     /** Starts a node unless it is running, and waits until its ports are open. */
     public void start(int node) {
         if (pid(node).isEmpty()) {

@@ -3,6 +3,7 @@ package braid.bench.cluster;
 import braid.bench.system.Processes;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadEvent;
+import braid.client.BraidClient;
 import braid.host.faults.FaultProtocol;
 import braid.host.tls.Credentials;
 import braid.link.LinkProtocol.Done;
@@ -10,8 +11,10 @@ import braid.link.Request;
 import braid.local.ClusterPlan;
 import braid.local.Folders;
 import braid.local.LocalCluster;
+import braid.local.Program;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.UpgradeProtocol.Upgraded;
 import braid.server.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNodes implements Processes, AutoCloseable {
     private final LocalCluster cluster;
     private final Set<Integer> shouldRun = new ConcurrentSkipListSet<>();
+    private final Set<Integer> onNextRelease = new ConcurrentSkipListSet<>();
     private boolean ended;
     private volatile boolean keepsLogs;
     private volatile boolean keepsData;
@@ -41,17 +45,19 @@ public final class LocalNodes implements Processes, AutoCloseable {
      *
      * @param folder null for a temporary one
      * @param settings lines of every node's configuration
+     * @param nextRelease the jar that a roll to the next release starts
      */
     public record Options(
-            @Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions, boolean secured) {
+            @Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions, boolean secured, @Nullable Path nextRelease) {
         public static final Options DEFAULT = new Options(null, ClusterPlan.ANY_PORT, Map.of(), List.of());
 
         public Options(@Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions) {
-            this(folder, port, settings, javaOptions, false);
+            this(folder, port, settings, javaOptions, false, null);
         }
     }
 
     public LocalNodes(Workload workload, Options options) throws IOException {
+        Program next = nextRelease(workload, options.nextRelease);
         Map<String, String> settings = new LinkedHashMap<>();
         settings.put(Settings.RETENTION.name(), Math.round(workload.retention() * 1000) + "ms");
         if (workload.has(WorkloadEvent.Switched.class)) {
@@ -70,6 +76,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
                             .withPort(options.port)
                             .withSettings(settings)
                             .withSecurity(options.secured)
+.withPrograms(node -> onNextRelease.contains(node) ? next : Program.current())
                             .withJavaOptions(options.javaOptions));
         } catch (RuntimeException e) {
             if (options.folder == null) {
@@ -79,6 +86,19 @@ public final class LocalNodes implements Processes, AutoCloseable {
         }
         IntStream.range(0, cluster.size()).forEach(shouldRun::add);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    }
+
+    private static Program nextRelease(Workload workload, @Nullable Path jar) {
+        if (workload.events().stream()
+                .noneMatch(event -> event.action() instanceof WorkloadEvent.Roll roll && roll.toNext())) {
+            return Program.current();
+        }
+        if (jar == null || !Files.isRegularFile(jar)) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The workload rolls to the next release. Name its braid.jar with --next-release.");
+        }
+        return new Program(jar.toAbsolutePath().toString(), Map.of());
     }
 
     public String servers() {
@@ -138,6 +158,37 @@ public final class LocalNodes implements Processes, AutoCloseable {
             case WIPE_DISK -> cluster.wipeDisk(node);
             case COPY_DISK -> cluster.copyDisk(node);
             case RESTORE_DISK -> cluster.restoreDisk(node);
+        }
+    }
+
+    @Override
+    public void replace(int node, boolean withNext, boolean byKill) {
+        cluster.awaitReady();
+        shouldRun.remove(node);
+        if (byKill) {
+            cluster.kill(node);
+        } else {
+            cluster.stop(node);
+        }
+        if (withNext) {
+            onNextRelease.add(node);
+        } else {
+            onNextRelease.remove(node);
+        }
+        apply(WorkloadEvent.Step.RESTART, node);
+        cluster.awaitReady();
+    }
+
+    @Override
+    public void finishUpgrade() {
+        try (BraidClient client = BraidClient.builder()
+                .servers(runningServers())
+                .credentials(credentials())
+                .build()) {
+            Upgraded change = client.await(client.admin().upgradeCluster());
+            if (change.to() == change.from()) {
+                throw new IllegalStateException("No node speaks a version above " + change.from() + ".");
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts each event on time, on a thread of its own, and notes when it finished. */
@@ -33,6 +34,7 @@ final class Events {
     private final SortedSet<Integer> down = new TreeSet<>();
 
     private final Map<Integer, CompletableFuture<Void>> lastStep = new TreeMap<>();
+    private CompletableFuture<Void> lastUpgradeStep = CompletableFuture.completedFuture(null);
 
     Events(Stage stage, List<WorkloadEvent> events, Usage usage, Consumer<String> narrator) {
         this.stage = stage;
@@ -93,6 +95,13 @@ final class Events {
             List<CompletableFuture<Void>> steps = new ArrayList<>();
             nodes.forEach(node -> steps.add(enqueue(each.step(), node)));
             return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))::get;
+        } else if (action instanceof WorkloadEvent.UpgradeStep step) {
+            CompletableFuture<Void> before = lastUpgradeStep;
+            lastUpgradeStep = stage.spawn("The step " + progress, () -> {
+                before.get();
+                take(step);
+            });
+            return lastUpgradeStep::get;
         } else if (action instanceof WorkloadEvent.Pause pause) {
             return () -> pause(nodes, pause.seconds());
         } else if (action instanceof WorkloadEvent.Stutter stutter) {
@@ -137,6 +146,20 @@ final class Events {
         });
         lastStep.put(node, done);
         return done;
+    }
+
+    private void take(WorkloadEvent.UpgradeStep step) {
+        if (!(step instanceof WorkloadEvent.Roll roll)) {
+            processes().finishUpgrade();
+            return;
+        }
+        IntStream.range(0, processes().count())
+                .forEach(node -> processes().pid(node).ifPresent(pid -> {
+                    usage.onKilling(node, pid);
+                    narrator.accept("restarting node " + node);
+                    processes()
+                            .replace(node, roll.toNext(), roll.nodes().listed().contains(node));
+                }));
     }
 
     private void retrying(Progress progress, Runnable request) throws InterruptedException {

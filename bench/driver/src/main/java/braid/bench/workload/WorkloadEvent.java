@@ -60,6 +60,19 @@ public record WorkloadEvent(double at, String name, Action action) {
     /** With {@code mebibytes} 0 there is no cap. */
     public record SlowDisk(Nodes nodes, double seconds, double syncMillis, double mebibytes) implements Switched {}
 
+    /** A step of an upgrade. Each waits for the one before it. */
+    public sealed interface UpgradeStep extends Fault {
+        @Override
+        default Nodes nodes() {
+            return new Nodes(Choice.LISTED, List.of());
+        }
+    }
+
+    /** Restarts all nodes in turn, with the next release or this one. The {@code nodes} are killed instead of stopped. */
+    public record Roll(boolean toNext, Nodes nodes) implements UpgradeStep {}
+
+    public record FinishUpgrade() implements UpgradeStep {}
+
     public record Move(int from, int to, double share) implements Action {}
 
     public record SetStreams(int streams) implements Action {}

@@ -235,13 +235,22 @@ public final class WorkloadFile {
                         in.get("from").whole(0, Limits.STREAMS - 1),
                         in.get("to").whole(0, Limits.STREAMS - 1),
                         in.get("share").number(1e-6, 1));
+            case "roll" ->
+                new WorkloadEvent.Roll(
+                        in.flag("next"),
+                        new WorkloadEvent.Nodes(
+                                WorkloadEvent.Choice.LISTED,
+                                in.has("kill")
+                                        ? in.get("kill").list(node -> node.whole(0, MAX_NODES - 1))
+                                        : List.of()));
+            case "upgrade" -> new WorkloadEvent.FinishUpgrade();
             case "set_streams" -> new WorkloadEvent.SetStreams(in.get("streams").whole(1, Limits.STREAMS));
             case "add_nodes" -> new WorkloadEvent.AddNodes(in.get("count").whole(1, MAX_NODES));
             case "remove_nodes" -> new WorkloadEvent.RemoveNodes(nodes(in));
             default ->
                 throw invalid("The workload has an event \"" + name
                         + "\". The events are kill, restart, pause, stutter, cut, "
-                        + "slow_link, slow_disk, wipe_disk, copy_disk, restore_disk, move, set_streams, add_nodes "
+                        + "slow_link, slow_disk, wipe_disk, copy_disk, restore_disk, roll, upgrade, move, set_streams, add_nodes "
                         + "and remove_nodes.");
         };
     }
