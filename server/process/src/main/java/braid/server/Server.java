@@ -50,6 +50,7 @@ public final class Server implements AutoCloseable {
     private final Configuration file;
     private final NodeConfig config;
     private final Protection protection;
+    private final Path data;
     private final RealHost host;
     private final SourceClients sourceClients;
 
@@ -62,7 +63,7 @@ public final class Server implements AutoCloseable {
                 .withBudget(budget)
                 .withSockets(sockets)
                 .withSpareCores();
-        Path data = file.resolve(file.require(Settings.DATA));
+        this.data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
         this.sourceClients =
                 new SourceClients(FrontendContext.nodeAddressIn(file), protection.isOn(), this::newLoopForSources);
@@ -93,7 +94,8 @@ public final class Server implements AutoCloseable {
         try {
             List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
-            if (server.config.tuning().moves().areOn() && server.isNewcomer()) {
+            boolean joins = server.config.tuning().moves().areOn() && server.isNewcomer();
+            if (joins || GracefulShutdown.hasEndedLastRunOn(server.data)) {
                 WarmUp.runQuietly();
             }
             Node node = server.startNode();
@@ -150,7 +152,7 @@ public final class Server implements AutoCloseable {
                 tenants.limitConnections((int) Math.min(Settings.maxConnectionsIn(file), placesOfAPort));
                 tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
-                GracefulShutdown.arrange(node, host, failure);
+                GracefulShutdown.arrange(node, host, data, failure);
                 started.complete(node);
             } catch (IOException e) {
                 host.loop().fail(e);

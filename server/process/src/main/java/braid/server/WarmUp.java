@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs writes, reads and moves through a scratch cluster of one node, which is then deleted. A new node gets its full share of the
+ * Runs writes, reads and moves through a scratch cluster of one node, which is then deleted. A new or restarted node gets its full share of the
  * writes at one moment, and the first run of that code would make them wait for a third of a second or more.
  */
 public final class WarmUp {
