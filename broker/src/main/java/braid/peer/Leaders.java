@@ -10,6 +10,7 @@ import braid.model.ShardMap;
 import braid.model.Words;
 import braid.peer.PeerProtocol.Guess;
 import braid.peer.PeerProtocol.PassRequest;
+import braid.peer.PeerProtocol.WhoIsElected;
 import braid.peer.PeerProtocol.WhoLeads;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.KafkaProtocol.Produce;
@@ -109,11 +110,26 @@ public final class Leaders {
     public void refusedBy(int shard, int node) {
         List<Integer> replicas = catalog.replicasOf(shard);
         if (!replicas.isEmpty() && guesses.getOrDefault(shard, UNKNOWN) == node) {
-            guesses.put(shard, replicas.get((replicas.indexOf(node) + 1) % replicas.size()));
+            int next = replicas.get((replicas.indexOf(node) + 1) % replicas.size());
+            guesses.put(shard, next);
+            correctBy(node, shard, next);
         }
         if (!reachesAll(shard)) {
             askWhoLeads(shard, node);
         }
+    }
+
+    /** In a handover, the node that has refused knows the successor, or is it. Each wrong try would cost writers a tick. */
+    private void correctBy(int refuser, int shard, int guess) {
+        Futures.whenDone(
+                loop,
+                peers.call(refuser, new WhoIsElected(shard)),
+                told -> {
+                    if (catalog.replicasOf(shard).contains(told.leader()) && peers.isReachable(told.leader())) {
+                        guesses.replace(shard, guess, told.leader());
+                    }
+                },
+                unanswered -> {});
     }
 
     /** Looks for a node that reaches a shard of which this one reaches no replica. */

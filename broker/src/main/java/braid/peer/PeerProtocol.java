@@ -20,6 +20,10 @@ public final class PeerProtocol implements Vocabulary.Protocol {
     @Tag(340)
     public record WhoLeads(int shard) implements Request<Guess> {}
 
+    /** Asks whom a node's own replica takes for a shard's leader, or for the successor in a handover. It does not guess. */
+    @Tag(1783)
+    public record WhoIsElected(int shard) implements Request<Guess> {}
+
     /** The node to which the one that was asked would send, or {@link Leaders#UNKNOWN}. */
     @Tag(341)
     public record Guess(int leader) implements Message {}

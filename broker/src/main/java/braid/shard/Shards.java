@@ -11,8 +11,11 @@ import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.model.Words;
 import braid.partition.Storage;
+import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
+import braid.peer.PeerProtocol.Guess;
+import braid.peer.PeerProtocol.WhoIsElected;
 import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.WriteProtocol.Ack;
@@ -342,6 +345,10 @@ public final class Shards {
         dispatcher.on(PeerMessage.class, (link, message) -> {
             replicas.onMessage(link.node(), message);
             leading.clock.onHeard(link.node());
+        });
+        dispatcher.serve(WhoIsElected.class, (link, who) -> {
+            Shard own = get(who.shard());
+            return CompletableFuture.completedFuture(new Guess(own == null ? Leaders.UNKNOWN : own.replica().leader()));
         });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
