@@ -348,7 +348,8 @@ public final class Shards {
         });
         dispatcher.serve(WhoIsElected.class, (link, who) -> {
             Shard own = get(who.shard());
-            return CompletableFuture.completedFuture(new Guess(own == null ? Leaders.UNKNOWN : own.replica().leader()));
+            return CompletableFuture.completedFuture(
+                    new Guess(own == null ? Leaders.UNKNOWN : own.replica().leader()));
         });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);

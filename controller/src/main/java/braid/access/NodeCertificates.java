@@ -91,7 +91,8 @@ final class NodeCertificates {
                 draft.put(INCOMPLETE, "", new Incomplete(catalog.recoveries().size())));
         editor.serve(DeclareCertificate.class, declared -> editor.edit(draft -> record(draft, declared)));
         if (!own.get(0).isEmpty()) {
-            declaration = Declaration.keep(context, () -> undeclared().map(hash -> new DeclareCertificate(context.self(), hash)));
+            declaration = Declaration.keep(
+                    context, () -> undeclared().map(hash -> new DeclareCertificate(context.self(), hash)));
         }
     }
 
@@ -182,7 +183,10 @@ final class NodeCertificates {
     }
 
     private static List<String> withPresent(String hash, List<String> earlier) {
-        return Stream.concat(Stream.of(hash), earlier.stream()).distinct().limit(KEPT_A_NODE).toList();
+        return Stream.concat(Stream.of(hash), earlier.stream())
+                .distinct()
+                .limit(KEPT_A_NODE)
+                .toList();
     }
 
     private List<String> usedBy(int node) {

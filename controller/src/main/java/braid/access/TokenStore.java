@@ -79,7 +79,8 @@ final class TokenStore {
     void declareFirst(NodeContext context) {
         DeclareFirstToken own =
                 new DeclareFirstToken(context.self(), security.first().hash());
-        Declaration.keep(context, () -> own.equals(catalog.get(FIRST, own.node())) ? Optional.empty() : Optional.of(own));
+        Declaration.keep(
+                context, () -> own.equals(catalog.get(FIRST, own.node())) ? Optional.empty() : Optional.of(own));
     }
 
     private CompletableFuture<?> forgetRemovedNodes(Editor editor) {

@@ -52,7 +52,9 @@ public final class NodeTls {
     /** Reads the files, if they differ from those in use. Throws if they would not pass at a start, as in the midst of a copy. Blocks. */
     public Optional<TlsContexts> readIfChanged() {
         TlsContexts.Pems files = TlsContexts.Pems.in(folder);
-        return files.equals(contexts.files) ? Optional.empty() : Optional.of(new TlsContexts(folder, files, advertised));
+        return files.equals(contexts.files)
+                ? Optional.empty()
+                : Optional.of(new TlsContexts(folder, files, advertised));
     }
 
     /** Has new connections use other certificates. */
@@ -68,8 +70,8 @@ public final class NodeTls {
                         + " --token-file or BRAID_TOKEN_FILE. A node needs the setting 'security'."));
         return options.withHandlers(
                 channel -> accept(channel, contexts.accepting, refusal),
-                (channel, address) ->
-                        Tls.dial(channel, address, contexts.dialling.newHandler(channel.alloc()), why -> warn(address, why)));
+                (channel, address) -> Tls.dial(
+                        channel, address, contexts.dialling.newHandler(channel.alloc()), why -> warn(address, why)));
     }
 
     /** Adds TLS to a connection that a frontend has accepted. A caller without TLS is sent {@code refusal} as it is. */

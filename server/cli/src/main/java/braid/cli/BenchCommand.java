@@ -117,8 +117,8 @@ final class BenchCommand extends BraidCommand {
     }
 
     private Report runLocally(Workload workload) throws IOException, InterruptedException {
-        try (LocalNodes nodes =
-                new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure, nextRelease))) {
+        try (LocalNodes nodes = new LocalNodes(
+                workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure, nextRelease))) {
             boolean passed = false;
             try {
                 Report report = conduct(workload, nodes.servers(), "", nodes, Crew.alone());

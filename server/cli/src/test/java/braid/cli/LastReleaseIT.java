@@ -40,7 +40,9 @@ final class LastReleaseIT {
 
         assertThat(bash(120, "exec ./braid node run --config cluster/node0/braid.conf"))
                 .contains("UNSUPPORTED_VERSION");
-        assertThat(Releases.checksumsIn(folder.resolve("cluster/node0/data"))).isNotEmpty().isEqualTo(before);
+        assertThat(Releases.checksumsIn(folder.resolve("cluster/node0/data")))
+                .isNotEmpty()
+                .isEqualTo(before);
     }
 
     /** Returns the output of a script, which must end by itself. */

@@ -107,7 +107,9 @@ final class NumberedLoad implements AutoCloseable {
             for (Change change : batch == null ? List.<Change>of() : batch.changes()) {
                 int key = Integer.parseInt(change.keyText());
                 int number = Integer.parseInt(requireNonNull(change.valueText()).replace(PADDING, ""));
-                assertThat(number).as("the next number of key %d", key).isBetween(isExact ? last[key] + 1 : 1, last[key] + 1);
+                assertThat(number)
+                        .as("the next number of key %d", key)
+                        .isBetween(isExact ? last[key] + 1 : 1, last[key] + 1);
                 last[key] = Math.max(last[key], number);
             }
         }
@@ -119,7 +121,8 @@ final class NumberedLoad implements AutoCloseable {
     }
 
     private BraidClient connect() {
-        BraidClient client = BraidClient.builder().servers(servers).timeout(PATIENCE).build();
+        BraidClient client =
+                BraidClient.builder().servers(servers).timeout(PATIENCE).build();
         clients.add(client);
         return client;
     }

@@ -57,7 +57,8 @@ final class RemovedHostTest {
     }
 
     @Test
-    void removingANodeEndsTheCertificatesThatItHasReloadedAndStopsNoNodeThatOnceSharedOne(@TempDir Path folder) throws Exception {
+    void removingANodeEndsTheCertificatesThatItHasReloadedAndStopsNoNodeThatOnceSharedOne(@TempDir Path folder)
+            throws Exception {
         try (SecuredCluster cluster = new SecuredCluster(folder)) {
             LocalCluster nodes = cluster.nodes;
             NodeFolder shared = nodes.authority().host("127.0.0.1");

@@ -29,7 +29,8 @@ final class RollingUpgradeIT {
     private static final int OLD = LinkProtocol.VERSION;
     private static final int NEW = OLD + 1;
     private static final Path PRESENT = Path.of("target/braid.jar").toAbsolutePath();
-    private static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
     private final Map<Integer, Path> installed = new ConcurrentHashMap<>();
     private Path next;
@@ -44,7 +45,8 @@ final class RollingUpgradeIT {
         cluster = LocalCluster.up(
                 folder.resolve("cluster"),
                 ClusterPlan.of(3)
-                        .withPrograms(node -> new Program(installed.getOrDefault(node, PRESENT).toString(), Map.of())));
+                        .withPrograms(node -> new Program(
+                                installed.getOrDefault(node, PRESENT).toString(), Map.of())));
         shell = new Shell(cluster.servers());
         load = new NumberedLoad(cluster.servers());
     }
@@ -139,7 +141,8 @@ final class RollingUpgradeIT {
 
     /** Returns a program's exit code, a colon and its output. */
     private static String run(Object... command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(List.of(command).stream().map(String::valueOf).toList())
+        Process process = new ProcessBuilder(
+                        List.of(command).stream().map(String::valueOf).toList())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);

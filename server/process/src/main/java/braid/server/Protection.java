@@ -86,8 +86,11 @@ public final class Protection {
 
     /** Has a node that has started take renewed certificates. Call it on the node's loop. */
     void watchCertificates(Node node) {
-        node.context().counters().add(
-                "certificate_expiry_timestamp_seconds", () -> tls == null ? 0 : tls.inUse().expiry().getEpochSecond());
+        node.context()
+                .counters()
+                .add(
+                        "certificate_expiry_timestamp_seconds",
+                        () -> tls == null ? 0 : tls.inUse().expiry().getEpochSecond());
         if (tls != null) {
             new CertificateWatch(node.context().host(), tls, node.access()).start();
         }

@@ -22,10 +22,14 @@ final class RollingRestartTest extends Story {
 
         for (SimNode node : cluster.nodes.subList(0, Math.min(nodes, 6))) {
             node.stop();
-            assertThat(stopwatch.longestWaitIn(Duration.ofMillis(500))).as("as %s stops", node.name()).isLessThan(LONGEST_WAIT);
+            assertThat(stopwatch.longestWaitIn(Duration.ofMillis(500)))
+                    .as("as %s stops", node.name())
+                    .isLessThan(LONGEST_WAIT);
             assertThat(node.isRunning()).isFalse();
             node.restart();
-            assertThat(stopwatch.longestWaitIn(Duration.ofMillis(1_500))).as("as %s returns", node.name()).isLessThan(LONGEST_WAIT);
+            assertThat(stopwatch.longestWaitIn(Duration.ofMillis(1_500)))
+                    .as("as %s returns", node.name())
+                    .isLessThan(LONGEST_WAIT);
             assertThat(cluster.isHealthy()).isTrue();
         }
     }

@@ -48,7 +48,12 @@ public final class LocalNodes implements Processes, AutoCloseable {
      * @param nextRelease the jar that a roll to the next release starts
      */
     public record Options(
-            @Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions, boolean secured, @Nullable Path nextRelease) {
+            @Nullable Path folder,
+            int port,
+            Map<String, String> settings,
+            List<String> javaOptions,
+            boolean secured,
+            @Nullable Path nextRelease) {
         public static final Options DEFAULT = new Options(null, ClusterPlan.ANY_PORT, Map.of(), List.of());
 
         public Options(@Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions) {
@@ -76,7 +81,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
                             .withPort(options.port)
                             .withSettings(settings)
                             .withSecurity(options.secured)
-.withPrograms(node -> onNextRelease.contains(node) ? next : Program.current())
+                            .withPrograms(node -> onNextRelease.contains(node) ? next : Program.current())
                             .withJavaOptions(options.javaOptions));
         } catch (RuntimeException e) {
             if (options.folder == null) {
