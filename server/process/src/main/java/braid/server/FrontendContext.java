@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -28,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -50,6 +52,7 @@ public final class FrontendContext {
     private final Confirmations confirmations;
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
+    private volatile Set<Integer> compacted = Set.of();
     private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
@@ -183,6 +186,11 @@ public final class FrontendContext {
         return current != null && current.identity() == table.identity() ? current : table;
     }
 
+    /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
+    public boolean isCompacted(Feed feed) {
+        return compacted.contains(feed.id());
+    }
+
     /** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
@@ -271,6 +279,7 @@ public final class FrontendContext {
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
+            compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);
         copy.run();
