@@ -51,6 +51,10 @@ Everything that tells clients of a loss assumed that a recovery cuts the *tail* 
 A survivor's doubtful tail is kept only if it is of the term in which the shard ended. An older one may have been retried in a successor.
 No move is planned during a forced recovery, nor after a loss of the catalog until every node has said which shard numbers it has used.
 
+Kafka offsets skip the lost changes, and only the ended shard knows how many they were. A shard that was recovered empty was retired ten minutes later, since nothing was left in it. Its lost changes
+then counted as trimmed, among other shards' kept ones, whose offsets shifted or were refused (`RetiredLossTest`). A shard that was recovered since its move now stays until retention has passed its end
+in every shard. Keeping the gap in the catalog instead would take a count for each partition, since a feed that is made later has offsets too. The price is an empty shard, and its successors, for the longest retention.
+
 ## What the rest does with ended shards
 
 | Mechanism | Decision |
@@ -98,5 +102,3 @@ In runs with moves and trims, `CopiedSource`'s last reader now starts at the lat
 - No random run has both a loss and a retired shard, since a run has a disaster only if nothing is trimmed.
 - The checks excuse a gap if the shard has ended by the end of the run, and not only if it had when it lost the write. With no gap excused after a restore,
   seeds 3000 to 3149 of a9128433 passed with moves. That stricter form is not in the code.
-- **`put --doubtful save` of an ended shard's salvage sets keys back** that a successor has written since (16 of 16 on real nodes). `SalvagedKey` calls a change newer only
-  if it follows the recovery. For a shard that has ended, the bound should be its end. The manual says to skip for now.

@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import braid.host.Background;
 import braid.host.ComputePool;
 import braid.host.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** A worker on daemon threads of its own. With more than one, its jobs finish in any order. */
@@ -23,7 +25,14 @@ final class ThreadWorker implements ComputePool {
     ThreadWorker(Loop loop, String name, int threads) {
         this.loop = loop;
         this.threads = threads;
-        this.thread = Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true));
+        ThreadFactory factory = new DefaultThreadFactory(name, true);
+        this.thread = Executors.newFixedThreadPool(threads, work -> factory.newThread(() -> runInBackground(work)));
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Nothing but the wait of others depends on it.
+    private static void runInBackground(Runnable work) {
+        Background.enter(new Yields(System::nanoTime, Thread::yield)::yieldIfDue);
+        work.run();
     }
 
     @Override
