@@ -69,7 +69,7 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | Produce | 8-9 | `responses.partition_responses.error_message` | The cause of an error. |
 | Fetch | 4-18 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | Fetch | 7-18 | `error_code` | The outcome. |
-| Fetch | 7-18 | `session_id` | 0, which declines the session. |
+| Fetch | 7-18 | `session_id` | That of the connection's session, or 0 if the client wants none. |
 | Fetch | 4-12 | `responses.topic` | As in the request. |
 | Fetch | 13-18 | `responses.topic_id` | The feed's identity and number; zero beside an error for a name. |
 | Fetch | 4-18 | `responses.partitions.partition_index` | As in the request. |

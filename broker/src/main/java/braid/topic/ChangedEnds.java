@@ -1,5 +1,9 @@
 package braid.topic;
 
+import braid.protocol.KafkaChecks.LastChange;
+import braid.protocol.KafkaChecks.FindChangedTables;
+import braid.protocol.KafkaChecks.ChangedTables;
+import braid.topic.TopicProtocol.ReadChangedTables;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -25,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Answers {@link FindEnds} for one shard. It halves the shard's streams, and passes over each half that has no news. */
+/** Answers {@link FindEnds} and {@link FindChangedTables} for one shard. For the first it halves the shard's streams, and passes over each half that has no news. */
 final class ChangedEnds {
     private final Shards shards;
     private final SearchPacer steps;
@@ -54,14 +58,37 @@ final class ChangedEnds {
         AtomicLong highestGiven = new AtomicLong(Stamps.NONE);
         context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find, highestGiven));
         SearchPacer steps = new SearchPacer(context.loop(), context.catalog());
-        shards.serve(ReadEnds.class, (shard, read) -> {
-            CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : requireLeadership(shard);
-            return confirmed
+        shards.serve(ReadEnds.class, (shard, read) -> confirm(shard, read.exact())
                     .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
                     .thenComposeAsync(
                             feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read).count(),
-                            context.loop());
-        });
+                            context.loop()));
+        context.dispatcher().serve(FindChangedTables.class, (link, find) -> findTables(context, find));
+        shards.serve(
+                ReadChangedTables.class,
+                (shard, read) -> confirm(shard, read.exact())
+                        .thenApplyAsync(leading -> tablesOf(shard, read.after()), context.loop()));
+    }
+
+    private static CompletableFuture<ChangedTables> findTables(NodeContext context, FindChangedTables find) {
+        context.leaders().requireRoom();
+        slotsOf(context, find.shard());
+        int recoveries = context.catalog().recoveries().size();
+        return context.leaders()
+                .call(new ReadChangedTables(find.shard(), find.after(), find.exact()))
+                .thenApply(found -> new ChangedTables(found.changed(), found.stamp(), found.trims(), recoveries));
+    }
+
+    private static ChangedTables tablesOf(Shard shard, long after) {
+        shard.span().requireReaching(Stamps.NONE);
+        List<LastChange> changed = shard.logs().lastStampsAfter(after).entrySet().stream()
+                .map(each -> new LastChange(each.getKey(), each.getValue()))
+                .toList();
+        return new ChangedTables(changed, shard.closedStamp(), ExpiryCheck.trimsOf(shard), 0);
+    }
+
+    private static CompletableFuture<?> confirm(Shard shard, boolean exact) {
+        return exact ? shard.close(Stamps.NONE) : requireLeadership(shard);
     }
 
     private static ShardRange slotsOf(NodeContext context, int shard) {

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.protocol.KafkaChecks.ChangedTables;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.PartitionSet;
@@ -96,6 +97,9 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     @Tag(842)
     public record ReadEnds(int shard, int feed, long after, boolean exact) implements ToShard<Ends> {}
+
+    @Tag(1734)
+    public record ReadChangedTables(int shard, long after, boolean exact) implements ToShard<ChangedTables> {}
 
     @Tag(873)
     public record ReadDelivered(Deliveries.Recipient recipient) implements Request<Delivered> {}

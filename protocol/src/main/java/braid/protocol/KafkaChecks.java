@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.model.TableStamps;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
@@ -87,6 +88,20 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     public record Ends(long stamp, List<StreamEnd> changed, long trimmedThrough, int recoveries) implements Message {}
 
     public record StreamEnd(int stream, long changes) {}
+
+    /**
+     * Asks one shard which tables have changed there after a stamp. That costs nothing for the others.
+     *
+     * @param exact see {@link FindEnds}
+     */
+    @Tag(1732)
+    public record FindChangedTables(int shard, long after, boolean exact) implements Request<ChangedTables> {}
+
+    /** The stamps of those tables' last changes, a closed stamp from which to ask next, and the cluster's forced recoveries. */
+    @Tag(1733)
+    public record ChangedTables(List<LastChange> changed, long stamp, TableStamps trims, int recoveries) implements Message {}
+
+    public record LastChange(int table, long stamp) {}
 
     /** Asks on behalf of a writer of the table. */
     @Tag(224)

@@ -1,5 +1,6 @@
 package braid.partition;
 
+import java.util.SortedMap;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -218,6 +219,11 @@ public final class PartitionLogs {
     /** Returns the stamp of a table's last change, or 0. */
     public long lastStampOf(int table) {
         return live.lastStampsByTable(PartitionSet.ofTables(table), 0).getOrDefault(table, 0L);
+    }
+
+    /** Returns the stamp of the last change of each table that has changed after a stamp, at no cost for the others. */
+    public SortedMap<Integer, Long> lastStampsAfter(long stamp) {
+        return live.lastStampsByTable(PartitionSet.ALL, stamp);
     }
 
     /** Returns the ids of those of some tables that have changed after a stamp, at no cost for the others. */

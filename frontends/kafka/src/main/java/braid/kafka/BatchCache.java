@@ -32,6 +32,8 @@ final class BatchCache {
 
     private record TopicKey(int feed, int recoveries) {}
 
+    private record ShardKey(int shard, int recoveries) {}
+
     /** A batch, and about how many bytes the nearest consumer behind it must read first. */
     record Ranked(Partition partition, Chunk chunk, double distance) {}
 
@@ -48,6 +50,7 @@ final class BatchCache {
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
     private final Set<Key> withGaps = new LinkedHashSet<>();
     private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
+    private final Map<ShardKey, ShardWatch> watches = new HashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
 
     /** The fillers beyond each partition's first, in the order of opening. */
@@ -87,8 +90,13 @@ final class BatchCache {
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
         return feed.partitionsOf(partition.stream, feed.layouts().get(0), map.now()).keySet().stream()
                 .map(shard ->
-                        byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
+                        byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed, shard, recoveries)))
                 .toList();
+    }
+
+    ShardWatch watchOf(ShardEnds ends) {
+        return watches.computeIfAbsent(
+                new ShardKey(ends.shard, ends.recoveries), key -> new ShardWatch(this, key.shard, key.recoveries));
     }
 
     /** Tells a partition, if it is in use, that one of its shards has a new count. */
@@ -162,6 +170,7 @@ final class BatchCache {
         readAheads.sweep();
         shrink();
         partitions.values().removeIf(partition -> !partition.sweep());
+        watches.values().removeIf(ShardWatch::isEmpty);
         withGaps.retainAll(partitions.keySet());
         ends.keySet()
                 .retainAll(partitions.keySet().stream()

@@ -146,6 +146,15 @@ final class CacheFiller {
         return wanted >= position() && wanted <= position() + (failure == null ? NEAR_CHANGES : 0);
     }
 
+    /** Returns whether it has handed on all changes up to a position, and waits for the next. */
+    boolean isLiveAt(long end) {
+        return reader != null && failure == null && position == end && queue.isEmpty();
+    }
+
+    void keep() {
+        usedAt = loop.nowMicros();
+    }
+
     boolean isUnused() {
         return usedAt < loop.nowMicros() - Partition.IDLE_MICROS;
     }
@@ -270,6 +279,7 @@ final class CacheFiller {
         boolean ownPosition = why.code() == ErrorCode.CURSOR_UNSAFE
                 || (why.code() == ErrorCode.CURSOR_EXPIRED && position < openedFor);
         failure = ownPosition ? new BraidException(ErrorCode.UNAVAILABLE, why.getMessage()) : why;
+        partition.wakeQuiet();
         partition.wake();
     }
 }

@@ -35,7 +35,7 @@ final class EndChecks {
     /** Returns whether the shards' counts include what was acknowledged before a moment. */
     boolean covers(long micros, boolean exact) {
         for (ShardEnds shard : shards()) {
-            if (!shard.covers(micros, exact)) {
+            if (!shard.questions.covers(micros, exact)) {
                 return false;
             }
         }
@@ -45,7 +45,7 @@ final class EndChecks {
     /** Sees to it that each shard has been asked since a moment. Completes once all have answered or refused. */
     CompletableFuture<Void> askSince(long micros, boolean exact) {
         List<CompletableFuture<Void>> questions =
-                shards().stream().map(shard -> shard.askSince(micros, exact)).toList();
+                shards().stream().map(shard -> shard.questions.askSince(micros, exact)).toList();
         if (!questions.equals(awaited)) {
             awaited = questions;
             allEnded = CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new))
@@ -62,7 +62,7 @@ final class EndChecks {
 
     /** The sum of the counts is not enough for that: a shard that is behind can still put records before those of another. */
     private CompletableFuture<Void> settle(long micros) {
-        long asOf = shards().stream().mapToLong(ShardEnds::confirmedAsOf).min().orElse(Long.MAX_VALUE);
+        long asOf = shards().stream().mapToLong(shard -> shard.questions.confirmedAsOf()).min().orElse(Long.MAX_VALUE);
         if (asOf < micros) {
             return CompletableFuture.completedFuture(null);
         }
@@ -95,7 +95,7 @@ final class EndChecks {
 
     /** Returns whether a question has been unanswered for so long. */
     boolean isOverdue(long micros) {
-        return shards().stream().anyMatch(shard -> shard.isOverdue(micros));
+        return shards().stream().anyMatch(shard -> shard.questions.isOverdue(micros));
     }
 
     boolean hasOneShard() {
@@ -115,7 +115,7 @@ final class EndChecks {
                 .sum());
     }
 
-    private List<ShardEnds> shards() {
+    List<ShardEnds> shards() {
         ShardMap present = partition.cache.broker.context.shardMap();
         if (!present.equals(map)) {
             map = present;

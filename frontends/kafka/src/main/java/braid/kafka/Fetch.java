@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One fetch, which waits until its partitions together have enough or its time is up. A partition that is not ready
- * gives nothing, and no error. Sessions are declined, so that each request names all that it wants.
+ * gives nothing, and no error. It looks only at the partitions that its {@link FetchSession} hands it.
  *
  * <p>An answer that is due is still <em>held</em> briefly, for the ends that must be checked (see {@link FetchPosition}), and for
  * the records of partitions that are only being opened. Those would otherwise lose to the same neighbour every time.
@@ -42,7 +42,7 @@ final class Fetch {
 
     private static final class Item {
         final TopicPartition name;
-        final FetchPartition asked;
+        final AskedPartition asked;
         final PartitionData answer;
 
         Chunks chunks = new Chunks(0, false);
@@ -64,14 +64,17 @@ final class Fetch {
         /** Whether it has records that wait for its end. */
         boolean isWithheld;
 
+        /** Whether its offset lies before a gap, so that each fetch must be admitted. */
+        boolean isBeforeAGap;
+
         boolean isSlow;
         long lastTurn;
         long nextStamp;
 
-        Item(TopicPartition name, FetchPartition asked) {
-            this.name = name;
+        Item(AskedPartition asked) {
+            this.name = asked.name;
             this.asked = asked;
-            this.answer = new PartitionData().setPartitionIndex(asked.partition());
+            this.answer = new PartitionData().setPartitionIndex(name.partition()).setRecords(chunks);
         }
 
         boolean isOpening() {
@@ -96,12 +99,17 @@ final class Fetch {
     private final Call<FetchRequestData> call;
     private final long client;
     private final List<Item> items = new ArrayList<>();
-    private final FetchResponseData reply = new FetchResponseData();
+    private final FetchSession session;
+
+    /** Quiet partitions wake in the midst of others' work, so they are taken up in this fetch's next step. */
+    private final List<AskedPartition> woken = new ArrayList<>();
+
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
     private boolean hasRecords;
     private boolean held;
     private boolean holdsForEnds;
+    private CompletableFuture<Void> quietEnds = CompletableFuture.completedFuture(null);
     private boolean holdsOnlyForSlow;
 
     /** Until this much more has come, another attempt is in vain. */
@@ -110,20 +118,16 @@ final class Fetch {
     private Fetch(Call<FetchRequestData> call) {
         this.call = call;
         this.client = call.client();
+        this.session = call.connection().fetchSession;
     }
 
     static CompletableFuture<FetchResponseData> start(Call<FetchRequestData> call) {
-        call.requireFew(call.request().topics(), FetchTopic::partitions);
-        Fetch fetch = new Fetch(call);
-        for (FetchTopic topic : call.request().topics()) {
-            String name = TopicIds.nameOrAlias(topic.topic(), topic.topicId());
-            FetchableTopicResponse answers =
-                    new FetchableTopicResponse().setTopic(name).setTopicId(topic.topicId());
-            fetch.reply.responses().add(answers);
-            for (FetchPartition asked : topic.partitions()) {
-                answers.partitions().add(fetch.add(new TopicPartition(name, asked.partition()), asked));
-            }
+        Errors error = call.connection().fetchSession.update(call);
+        if (error != Errors.NONE) {
+            return CompletableFuture.completedFuture(new FetchResponseData().setErrorCode(error.code()));
         }
+        Fetch fetch = new Fetch(call);
+        fetch.session.begin(fetch::onWoken).forEach(fetch::add);
         fetch.sortByTurn();
         fetch.attempt();
         if (!fetch.done.isDone() && !fetch.held) {
@@ -149,6 +153,7 @@ final class Fetch {
                 work.run();
             }
         } catch (RuntimeException bug) {
+            session.onAnswered();
             release();
             done.completeExceptionally(bug);
         }
@@ -165,8 +170,20 @@ final class Fetch {
         }
     }
 
-    private PartitionData add(TopicPartition name, FetchPartition asked) {
-        Item item = new Item(name, asked);
+    private void onWoken(AskedPartition asked) {
+        woken.add(asked);
+        wakeIfParked();
+    }
+
+    private void takeUpWoken() {
+        while (!woken.isEmpty()) {
+            add(woken.remove(woken.size() - 1));
+        }
+    }
+
+    private void add(AskedPartition asked) {
+        TopicPartition name = asked.name;
+        Item item = new Item(asked);
         items.add(item);
         item.awaitsEnd = !call.connection().claims.isAsking(name); // One that an earlier fetch awaited in vain is slow.
         item.isSlow = call.broker().cache.slowOpenings.take(client, name);
@@ -175,8 +192,8 @@ final class Fetch {
                 call.broker().loop,
                 () -> item.claiming = call.connection()
                         .claims
-                        .toFetch(call, name, asked.fetchOffset())
-                        .thenCompose(claim -> call.caller().stoppedReaders.admit(call, claim, asked.fetchOffset()))
+                        .toFetch(call, name, asked.offset)
+                        .thenCompose(claim -> call.caller().stoppedReaders.admit(call, claim, asked.offset))
                         .thenAccept(claim -> onClaimed(item, claim)),
                 claimed -> wakeIfParked(),
                 refusal -> {
@@ -184,7 +201,6 @@ final class Fetch {
                     item.awaitsEnd = false;
                     wakeIfParked();
                 });
-        return item.answer;
     }
 
     private void onClaimed(Item item, Claim claim) {
@@ -192,12 +208,13 @@ final class Fetch {
             return;
         }
         item.awaitsEnd = false;
+        item.isBeforeAGap = claim.hasGapAfter(item.asked.offset);
         Partition partition = call.broker().cache.partition(claim);
         // A claim that an earlier fetch asked for may not reach this one's offset. The next fetch will ask again.
-        if (partition.has(item.asked.fetchOffset())) {
-            item.position = partition.numbering.positionOf(item.asked.fetchOffset());
+        if (partition.has(item.asked.offset)) {
+            item.position = partition.numbering.positionOf(item.asked.offset);
             item.partition = partition;
-            item.place = partition.onAsked(this, call.connection(), item.position);
+            item.place = partition.onAsked(this, call.connection(), item.asked, item.position);
             if (holdsForEnds) {
                 checkEnd(item);
             }
@@ -226,6 +243,8 @@ final class Fetch {
             held = true;
             holdsForEnds = true;
             items.forEach(this::checkEnd);
+            quietEnds = session.confirmation(HOLD_FOR_END_MICROS);
+            var unused = quietEnds.thenRun(this::wakeIfParked);
             if (timer != null) {
                 timer.cancel();
             }
@@ -239,7 +258,7 @@ final class Fetch {
                 attempt();
             });
         }
-        if (items.stream().noneMatch(this::isAwaited)) {
+        if (woken.isEmpty() && (!holdsForEnds || quietEnds.isDone()) && items.stream().noneMatch(this::isAwaited)) {
             finish();
         }
     }
@@ -284,13 +303,14 @@ final class Fetch {
 
     /** Fills in the reply, and returns whether it should go now. */
     private boolean gather(boolean encodes) {
+        takeUpWoken();
         int maxBytes = Math.min(
                 call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
         long bytes = 0;
         long leastRoom = maxBytes;
         boolean pressing = false;
         for (Item item : items) {
-            int room = (int) Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
+            int room = (int) Math.min(item.asked.maxBytes, maxBytes - bytes);
             item.chunks = new Chunks(room, bytes == 0);
             long start = FetchPosition.UNKNOWN;
             long end = FetchPosition.UNKNOWN;
@@ -329,28 +349,51 @@ final class Fetch {
             timer.cancel();
         }
         if (call.connection().isOpen()) {
+            session.wakeUnconfirmed();
+            takeUpWoken();
             sortByTurn();
             gather(true);
             items.forEach(this::noteTurn);
         }
-        release();
+        session.onAnswered();
+        List<AskedPartition> news = new ArrayList<>();
         for (Item item : items) {
             if (item.refusal != null) {
-                call.connection().claims.forget(item.name);
-                call.complain("cannot read %s-%d: %s"
-                        .formatted(
-                                call.caller().nameOf(item.name.topic()),
-                                item.name.partition(),
-                                item.refusal.getMessage()));
-                Errors error = KafkaErrors.ofFetching(item.refusal, call);
-                item.answer.setErrorCode(
-                        (TopicIds.idIn(item.name.topic()) == null ? error : KafkaErrors.byId(error)).code());
+                refuse(item, item.refusal);
             }
+            if (item.asked.onAnswer(item.answer, call.broker().loop.nowMicros())) {
+                news.add(item.asked);
+            }
+            letFallQuiet(item);
         }
+        release();
+        FetchResponseData reply = session.replyWith(news);
         if (call.isFromLibrdkafka()) {
-            leaveOutUnknownEnds();
+            leaveOutUnknownEnds(reply);
         }
         done.complete(reply);
+    }
+
+    private void refuse(Item item, BraidException why) {
+        String topic = item.name.topic();
+        call.connection().claims.forget(item.name);
+        call.complain("cannot read %s-%d: %s".formatted(call.caller().nameOf(topic), item.name.partition(), why.getMessage()));
+        Errors error = KafkaErrors.ofFetching(why, call);
+        item.answer.setErrorCode((TopicIds.idIn(topic) == null ? error : KafkaErrors.byId(error)).code());
+    }
+
+    private void letFallQuiet(Item item) {
+        Partition partition = item.partition;
+        if (partition != null
+                && item.place != null
+                && item.refusal == null
+                && !item.isBeforeAGap
+                && item.answer.highWatermark() == partition.numbering.offsetAt(item.position)
+                && item.answer.logStartOffset() == partition.logStart.offset()
+                && partition.isLiveAt(item.position)
+                && call.connection().isOpen()) {
+            item.asked.mayFallQuiet(partition, item.place);
+        }
     }
 
     private void noteTurn(Item item) {
@@ -380,7 +423,7 @@ final class Fetch {
     }
 
     /** librdkafka would store "unknown" over the watermarks that it has. Java's client and sarama need every partition. */
-    private void leaveOutUnknownEnds() {
+    private static void leaveOutUnknownEnds(FetchResponseData reply) {
         for (FetchableTopicResponse topic : reply.responses()) {
             topic.partitions()
                     .removeIf(answer -> answer.errorCode() == Errors.NONE.code()

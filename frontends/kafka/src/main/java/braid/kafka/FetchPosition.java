@@ -12,7 +12,8 @@ final class FetchPosition {
     /** Kafka's value for an offset that the broker does not know. */
     static final long UNKNOWN = -1;
 
-    private static final long REST_MICROS = 250_000;
+    static final long REST_MICROS = 250_000;
+
     private static final long RETRY_MICROS = 500_000;
 
     private final Partition partition;
@@ -24,6 +25,9 @@ final class FetchPosition {
 
     /** The end must cover all that was acknowledged before this moment. */
     private long neededAsOf;
+
+    /** Whether the partition was found to have no news while this fetch passed it over. */
+    private boolean isVouchedFor;
 
     private boolean isNew = true;
     private CompletableFuture<Void> check = CompletableFuture.completedFuture(null);
@@ -47,16 +51,32 @@ final class FetchPosition {
         return isNew;
     }
 
+    boolean isIn(Partition other) {
+        return partition == other;
+    }
+
     void onAsked(long from) {
+        onAsked(from, now(), false);
+    }
+
+    /** Does as {@link #onAsked} for a partition that was quiet. Its consumer has rested only if its whole session has. */
+    void onTakenUp(long from, FetchSession session, boolean isVouchedFor) {
+        usedAt = now();
+        resumedAt = Math.max(resumedAt, session.resumedAt());
+        onAsked(from, session.askedAt(), isVouchedFor);
+    }
+
+    private void onAsked(long from, long askedAt, boolean isVouchedFor) {
         long now = now();
         boolean hasMoved = from != lastAsked;
         lastAsked = from;
         boolean hasRested = from != position || now - usedAt >= REST_MICROS;
         resumedAt = hasRested ? now : resumedAt;
-        neededAsOf = now;
+        neededAsOf = askedAt;
+        this.isVouchedFor = isVouchedFor;
         position = from;
         usedAt = now;
-        check = askForEnd();
+        check = isVouchedFor ? CompletableFuture.completedFuture(null) : askForEnd();
         var unused = partition.logStart.refresh(isNew || hasMoved);
     }
 
@@ -102,8 +122,8 @@ final class FetchPosition {
     }
 
     private boolean isConfirmed() {
-        return partition.endChecks.covers(neededAsOf, false)
-                && (isAtEnd() ? !lacksExactEnd() : partition.endChecks.isSettled(neededAsOf));
+        return isVouchedFor || (partition.endChecks.covers(neededAsOf, false)
+                && (isAtEnd() ? !lacksExactEnd() : partition.endChecks.isSettled(neededAsOf)));
     }
 
     private boolean lacksExactEnd() {

@@ -80,6 +80,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     final Claims claims = new Claims();
     final FetchTurns fetchTurns = new FetchTurns();
+    final FetchSession fetchSession;
     final SentAnswers answers = new SentAnswers();
     final WriteScope errand;
     final WriteQueue writes;
@@ -121,6 +122,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     final AtomicBoolean hasEnded = new AtomicBoolean();
 
     private Runnable closeListener = () -> {};
+    private long claimBytes;
+    private long sessionBytes;
     private boolean advancing;
     private boolean awaitingMemory;
 
@@ -142,6 +145,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean recheckScheduled;
 
     KafkaConnection(Broker broker, Channel channel, String host, Login login) {
+        this.fetchSession = new FetchSession(broker.loop);
         this.errand = new WriteScope(broker.context);
         this.writes = new WriteQueue(broker.context, errand);
         this.handover = new ProducerHandover(broker.context);
@@ -220,7 +224,15 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Counts what is kept for the partitions that this connection has asked for. */
     void onClaims(long bytes) {
-        remembered.set(bytes);
+        claimBytes = bytes;
+        remembered.set(claimBytes + sessionBytes);
+    }
+
+    void onFetchSession(long bytes) {
+        if (bytes != sessionBytes) {
+            sessionBytes = bytes;
+            remembered.set(claimBytes + sessionBytes);
+        }
     }
 
     /** Says that the present request writes, and whether its sender expects an answer. */
@@ -489,6 +501,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         remembered.close();
         ledger.end();
         closeListener.run();
+        fetchSession.close();
         advance();
     }
 

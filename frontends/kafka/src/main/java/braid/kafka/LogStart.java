@@ -45,6 +45,11 @@ final class LogStart {
                 : partition.numbering.offsetAt(position);
     }
 
+    /** Returns whether no lookup is under way, and no trim calls for one. */
+    boolean isAtRest() {
+        return lookup.isDone() && !isDue(false);
+    }
+
     /**
      * Asks the shards if that is due and any record is left to expire, and for an idle partition only after a trim.
      * Completes once they have answered or refused.
@@ -53,10 +58,7 @@ final class LogStart {
      */
     CompletableFuture<Void> refresh(boolean exactly) {
         long now = partition.cache.loop.nowMicros();
-        if (now >= dueAt
-                && position < partition.end()
-                && lookup.isDone()
-                && (exactly || partition.endChecks.trimMark() != trimMark)) {
+        if (lookup.isDone() && isDue(exactly)) {
             long askedAtMark = partition.endChecks.trimMark();
             CompletableFuture<Void> ended = new CompletableFuture<>();
             lookup = ended;
@@ -76,6 +78,12 @@ final class LogStart {
                     refusal -> ended.complete(null));
         }
         return lookup;
+    }
+
+    private boolean isDue(boolean exactly) {
+        return partition.cache.loop.nowMicros() >= dueAt
+                && position < partition.end()
+                && (exactly || partition.endChecks.trimMark() != trimMark);
     }
 
     /** Returns whether the number of trimmed changes is enough. It is not if one shard may keep a change from before another's trim. */

@@ -37,6 +37,7 @@ final class Partition {
     private final List<CacheFiller> fillers = new ArrayList<>();
     private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
+    private final Set<AskedPartition> quiet = new LinkedHashSet<>();
     private long end;
     private @Nullable CompletableFuture<Void> nextRecords;
 
@@ -63,7 +64,10 @@ final class Partition {
     }
 
     void onEnd(long position) {
-        end = Math.max(end, position);
+        if (position > end) {
+            end = position;
+            wakeQuiet();
+        }
     }
 
     /** The refusal makes each consumer claim anew, and so have its offset checked. */
@@ -83,16 +87,41 @@ final class Partition {
         });
     }
 
-    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, long position) {
+    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, AskedPartition asked, long position) {
         waiting.add(fetch);
-        FetchPosition place = places.computeIfAbsent(consumer, absent -> new FetchPosition(this));
-        place.onAsked(position);
+        FetchPosition place = asked.takePassedOver();
+        if (place != null && place.isIn(this)) {
+            places.put(consumer, place);
+            place.onTakenUp(position, consumer.fetchSession, asked.isVouchedFor());
+        } else {
+            place = places.computeIfAbsent(consumer, absent -> new FetchPosition(this));
+            place.onAsked(position);
+        }
         return place;
     }
 
     void onAnswered(Fetch fetch, KafkaConnection consumer, FetchPosition place) {
         waiting.remove(fetch);
         places.put(consumer, place);
+    }
+
+    /** Returns whether a consumer at a position has everything, and the next record will reach this node unasked. */
+    boolean isLiveAt(long position) {
+        return position == end && logStart.isAtRest() && fillers.stream().anyMatch(filler -> filler.isLiveAt(position));
+    }
+
+    void addQuiet(AskedPartition asked) {
+        quiet.add(asked);
+    }
+
+    void removeQuiet(AskedPartition asked) {
+        quiet.remove(asked);
+    }
+
+    void wakeQuiet() {
+        if (!quiet.isEmpty()) {
+            List.copyOf(quiet).forEach(AskedPartition::wake);
+        }
     }
 
     boolean waitsForATurn() {
@@ -170,12 +199,16 @@ final class Partition {
 
     void forget(CacheFiller filler) {
         fillers.remove(filler);
+        wakeQuiet();
         nextRecords = fillers.isEmpty() ? null : nextRecords;
         cache.forget(fillers.size() == 1 ? fillers.get(0) : filler);
         cache.forget(filler);
     }
 
     void rank(List<BatchCache.Ranked> into) {
+        if (chunks.isEmpty()) {
+            return;
+        }
         long[] consumers = places.values().stream()
                 .mapToLong(FetchPosition::position)
                 .sorted()
@@ -192,12 +225,27 @@ final class Partition {
 
     /** Returns whether anything is left. */
     boolean sweep() {
+        if (!quiet.isEmpty()) {
+            sweepQuiet();
+        }
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
         fillers.stream().filter(CacheFiller::isUnused).toList().forEach(CacheFiller::close);
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
+    }
+
+    private void sweepQuiet() {
+        if (!logStart.isAtRest() || !quiet.stream().allMatch(AskedPartition::isInUse)) {
+            wakeQuiet();
+            return;
+        }
+        for (CacheFiller filler : fillers) {
+            if (filler.isLiveAt(end)) {
+                filler.keep();
+            }
+        }
     }
 
     private @Nullable CacheFiller fillerFor(long position) {

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.topic.TopicProtocol.ReadChangedTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -150,7 +151,7 @@ final class KafkaWatermarksTest extends Story {
 
         // The consumer's node leads the first partition's shards itself, so it still hears those.
         network.intercept((from, to, envelope, forward) -> {
-            if (!(envelope.message() instanceof ReadEnds)) {
+            if (!asksForEnds(envelope.message())) {
                 forward.accept(envelope, 0);
             }
         });
@@ -171,7 +172,7 @@ final class KafkaWatermarksTest extends Story {
         maxBytes = 1;
         fetch();
         network.intercept((from, to, envelope, forward) -> {
-            if (!(envelope.message() instanceof ReadEnds)) {
+            if (!asksForEnds(envelope.message())) {
                 forward.accept(envelope, 0);
             }
         });
@@ -272,7 +273,7 @@ final class KafkaWatermarksTest extends Story {
         begin("");
         fetch();
         network.intercept((from, to, envelope, forward) ->
-                forward.accept(envelope, envelope.message() instanceof ReadEnds ? 1000L * delayMillis : 0));
+                forward.accept(envelope, asksForEnds(envelope.message()) ? 1000L * delayMillis : 0));
         save(keyOfStream(1));
 
         for (long until = world.nowMicros() + 8000L * delayMillis; offsets[1] == 0; ) {
@@ -313,6 +314,10 @@ final class KafkaWatermarksTest extends Story {
                     : Math.max(longest, world.nowMicros() - savedAt); // The first fetch opens the partitions.
         }
         return longest;
+    }
+
+    private static boolean asksForEnds(Object message) {
+        return message instanceof ReadEnds || message instanceof ReadChangedTables;
     }
 
     private boolean leads(int node, int shard) {
