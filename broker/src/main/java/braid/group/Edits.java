@@ -132,7 +132,7 @@ final class Edits {
             stops.requireNotStopped(present);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        List<Skip> skips = present == null ? List.of() : present.skips();
+        List<Skip> skips = present == null ? List.of() : Skips.notUndoneBy(write.value(), present.skips());
         KafkaGroup asked = write.value().withOffsets(Skips.applyTo(write.value().offsets(), skips));
         KafkaGroup next = withDoubtEnded(asked.after(now), now, stamp, retentionMillis);
         KafkaGroup value = write.evenIfStopped() ? next.withKnownLoss(now.knownLoss()) : stops.cleared(next);

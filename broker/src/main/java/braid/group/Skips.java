@@ -76,6 +76,15 @@ final class Skips {
                 : offsets.stream().map(offset -> applyTo(offset, skips)).toList();
     }
 
+    /** Returns the skips that remain if a Kafka group is moved back on purpose. */
+    static List<Skip> notUndoneBy(KafkaGroup group, List<Skip> skips) {
+        return skips.stream()
+                .filter(skip -> offsetOf(skip, group)
+                        .filter(offset -> offset.undoesSkips() && offset.offset() <= skippedBy(skip).offset())
+                        .isEmpty())
+                .toList();
+    }
+
     /** Returns the skips of a Kafka group that its offsets have not left behind. */
     static List<Skip> keptBy(KafkaGroup group, List<Skip> skips) {
         return skips.stream()

@@ -742,6 +742,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *     millisecond of that. Only earlier releases stored such offsets, and the earliest with 0.
      * @param isStart whether the coordinator stored it as the place where a member began, and nobody committed it
      * @param earlierEnd the partition's end when the offset was committed, if it lay beyond that
+     * @param undoesSkips whether it is known to be no repeated commit of a consumer that is stuck at a skipped record
      */
     public record KafkaOffset(
             String feed,
@@ -751,7 +752,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             long identity,
             long uncheckedAt,
             boolean isStart,
-            @Nullable Long earlierEnd) {
+            @Nullable Long earlierEnd,
+            boolean undoesSkips) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
@@ -766,7 +768,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                 long identity,
                 long uncheckedAt,
                 boolean isStart) {
-            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null);
+            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null, false);
         }
 
         public static KafkaOffset start(String feed, int stream, long offset, long identity) {
@@ -779,11 +781,15 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset beyond(long end) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips);
         }
 
         public KafkaOffset inFeed(long other) {
-            return new KafkaOffset(feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd);
+            return new KafkaOffset(feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips);
+        }
+
+        public KafkaOffset undoingSkips() {
+            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true);
         }
 
         public boolean isProgress() {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.protocol.ReadProtocol.Describe;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -238,13 +239,19 @@ final class Claims {
         if (known != null && known.feed.identity() == feed.identity() && has(call, known, offset)) {
             return completedFuture(offset);
         }
-        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenApply(end -> {
+        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenCompose(end -> {
             committed.put(name, new Claim(feed, name.partition(), end));
             String fault = Numbering.of(end).faultOf(offset, end.changes());
-            if (!fault.isEmpty()) {
-                throw new BraidException(ErrorCode.CURSOR_FOREIGN, fault);
+            if (fault.isEmpty()) {
+                return completedFuture(offset);
             }
-            return offset;
+            // A recovered shard answers before every node has heard of its recovery.
+            return call.caller()
+                    .client
+                    .call(new Describe(feed.name()))
+                    .thenCompose(current -> current.recoveries() > end.recoveries()
+                            ? requireExists(call, feed, name, offset, null)
+                            : Futures.refused(ErrorCode.CURSOR_FOREIGN, fault));
         });
     }
 }

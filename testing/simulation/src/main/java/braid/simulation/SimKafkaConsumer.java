@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchMetadata;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 import static java.util.Objects.requireNonNull;
@@ -51,6 +53,15 @@ final class SimKafkaConsumer {
     private final Consumer<Write> onRecord;
     private final FetchRequestData pace;
     private final int maxBytes;
+    private final int version;
+    private final boolean wantsSession;
+    private int sessionId = FetchMetadata.INVALID_SESSION_ID;
+    private int sessionEpoch;
+
+    /** What its session has for the partition: the offset that it last named, and the last answer. */
+    private long namedOffset;
+
+    private PartitionData lastAnswer = new PartitionData();
     private @Nullable String leader;
     private long offset;
     private boolean stopped;
@@ -71,6 +82,8 @@ final class SimKafkaConsumer {
         this.pace = new FetchRequestData()
                 .setMinBytes(cluster.pick(List.of(1, 1, 3_000, 1 << 20)))
                 .setMaxWaitMs(random.nextInt(100, 500));
+        this.version = cluster.pick(List.of(4, 12, 18));
+        this.wantsSession = version > 4 && random.nextBoolean();
         poll();
     }
 
@@ -118,6 +131,7 @@ final class SimKafkaConsumer {
                 done -> poll(),
                 refusal -> {
                     leader = null;
+                    sessionEpoch = FetchMetadata.INITIAL_EPOCH;
                     client.host.loop().schedule(SimKafkaClient.BACKOFF_MICROS, this::poll);
                 });
     }
@@ -152,12 +166,24 @@ final class SimKafkaConsumer {
                 .setPartition(partition)
                 .setFetchOffset(offset)
                 .setPartitionMaxBytes(maxBytes);
-        int version = cluster.pick(List.of(4, 12, 18));
         var topic = new FetchTopic().setTopic(feed.name()).setTopicId(new Uuid(feed.identity(), feed.id()));
-        FetchRequestData request = pace.duplicate().setTopics(List.of(topic.setPartitions(List.of(asked))));
-        return client.call(address, request, version, FetchResponseData.class)
-                .thenAccept(
-                        reply -> onFetched(reply.responses().get(0).partitions().get(0)));
+        boolean isIncremental = sessionEpoch != FetchMetadata.INITIAL_EPOCH;
+        FetchRequestData request = pace.duplicate()
+                .setSessionId(sessionId)
+                .setSessionEpoch(wantsSession ? sessionEpoch : FetchMetadata.FINAL_EPOCH)
+                .setTopics(isIncremental && namedOffset == offset ? List.of() : List.of(topic.setPartitions(List.of(asked))));
+        namedOffset = offset;
+        return client.call(address, request, version, FetchResponseData.class).thenAccept(reply -> {
+            check(unlessRetriable(reply.errorCode()) == Errors.NONE, "A fetch was refused", this, reply);
+            check(wantsSession == (reply.sessionId() != FetchMetadata.INVALID_SESSION_ID), "A session is amiss", reply);
+            sessionId = reply.sessionId();
+            sessionEpoch += wantsSession ? 1 : 0;
+            // To leave a partition out is to say that it has no records, and the same end as before.
+            lastAnswer = isIncremental && reply.responses().isEmpty()
+                    ? lastAnswer.setRecords(MemoryRecords.EMPTY)
+                    : reply.responses().get(0).partitions().get(0);
+            onFetched(lastAnswer);
+        });
     }
 
     private void onFetched(PartitionData answer) {

@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.metadata.ControlProtocol.Delta;
+import java.util.HashSet;
+import java.util.Set;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +60,44 @@ final class KafkaLossesTest extends Story {
         put();
 
         assertStoppedUntilResumed(1);
+    }
+
+    @Test
+    void commitOfALostOffsetIsNotCalledOutOfRangeByANodeThatHearsLateOfTheRecovery() {
+        start(6, 2, 20, 1);
+        put();
+        survivor = followerOf(RECOVERED);
+        cutFromPeers(survivor);
+        pass(3);
+        put();
+        stopTheMajority();
+        network.heal();
+        SimNode late = cluster.nodes.stream()
+                .filter(node -> !cluster.replicasOf(RECOVERED).contains(node))
+                .reduce((first, last) -> last)
+                .orElseThrow();
+        var job = new SimKafkaClient(cluster, cluster.newHost("job")).patiently();
+        var commit = new OffsetCommitRequestData()
+                .setGroupId(GROUP)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(changes.name())
+                        .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(2)))));
+        world.await(job.askForLeader(changes.name(), 0));
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, to.equals(late.name()) && envelope.message() instanceof Delta ? 400_000 : 0));
+        var step = world.await(cluster.operator.admin().previewRecovery(RECOVERED));
+        cluster.history.expectForcedRecovery().ofShard(RECOVERED, step.stamp(), step.lastStamp());
+        var recovered = cluster.operator.admin().recover(step);
+
+        Set<Errors> answers = new HashSet<>();
+        for (long until = world.nowMicros() + 5_000_000; world.nowMicros() < until; world.runFor(20_000)) {
+            var reply = world.await(job.call(SimNode.kafkaAddressOf(late.id()), commit, 8, OffsetCommitResponseData.class));
+            answers.add(Errors.forCode(reply.topics().get(0).partitions().get(0).errorCode()));
+        }
+        network.intercept(null);
+
+        assertThat(recovered).isCompleted();
+        assertThat(answers).doesNotContain(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
