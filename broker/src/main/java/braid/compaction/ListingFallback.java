@@ -123,7 +123,8 @@ final class ListingFallback {
                                 new Gap(
                                         lost.through(),
                                         Keeping.of(context.catalog(), values.table())
-                                                .accepted()))));
+                                                .accepted()),
+                                lost.expired())));
     }
 
     private List<ValueFile> here(Listing listing) {

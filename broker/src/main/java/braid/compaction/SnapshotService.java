@@ -7,6 +7,7 @@ import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ExportedValues;
+import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.compaction.CompactionProtocol.ReserveSnapshot;
@@ -173,11 +174,19 @@ final class SnapshotService {
                                     Keeping.of(context.catalog(), values.table())
                                             .accepted())
                             : listing == null ? null : listing.gap();
+                    Legacy legacy = new Legacy(
+                            gap,
+                            listing == null ? List.of() : listing.expired(),
+                            values.ages().through(end));
                     return reader.read(
                                     shard,
                                     new SnapshotScan.Query(
-                                            values.files(), request.after(), request.endPartition(), List.of()))
-                            .thenApply(rows -> new ExportedValues(rows, gap));
+                                            values.files(),
+                                            request.after(),
+                                            request.endPartition(),
+                                            List.of(),
+                                            request.isOfLog()))
+                            .thenApply(rows -> new ExportedValues(rows, legacy));
                 }));
     }
 

@@ -30,6 +30,6 @@ class ApisTest {
                 }
             }
         }
-        assertThat(answered).hasSize(25);
+        assertThat(answered).hasSize(27);
     }
 }

@@ -51,12 +51,19 @@ abstract class Captures extends Peers {
     }
 
     void startWorker(Duration storeEvery, String... connectors) throws IOException {
-        Path worker = configure(
+        startWorker("ConnectStandalone", worker(freePort(), storeEvery), connectors);
+    }
+
+    Path worker(int port, Duration storeEvery) throws IOException {
+        return configure(
                 "worker.properties",
                 "bootstrap.servers=" + kafkaServers(),
-                "listeners=http://127.0.0.1:" + freePort(),
+                "listeners=http://127.0.0.1:" + port,
                 "plugin.discovery=service_load",
                 "offset.flush.interval.ms=" + storeEvery.toMillis());
+    }
+
+    void startWorker(String mode, Path worker, String... connectors) throws IOException {
         String classPath = System.getProperty("java.class.path");
         String transform = EXAMPLES.resolve("WholeChanges.java").toString();
         String classes = folder.resolve("transform").toString();
@@ -64,9 +71,7 @@ abstract class Captures extends Peers {
                         .run(null, null, null, "-proc:none", "-cp", classPath, "-d", classes, transform))
                 .isZero();
         ProcessBuilder command = javaWith(
-                classPath + File.pathSeparator + classes,
-                "org.apache.kafka.connect.cli.ConnectStandalone",
-                worker.toString());
+                classPath + File.pathSeparator + classes, "org.apache.kafka.connect.cli." + mode, worker.toString());
         command.command().addAll(List.of(connectors));
         connect = start(command);
     }
@@ -86,6 +91,12 @@ abstract class Captures extends Peers {
     private Path configure(String name, String... lines) throws IOException {
         return Files.writeString(
                 folder.resolve(name), Files.readString(EXAMPLES.resolve(name)) + String.join("\n", lines));
+    }
+
+    void awaitTheSlot() throws Exception {
+        String slot =
+                "select 1 from pg_replication_slots where slot_name = 'debezium' and confirmed_flush_lsn is not null";
+        await("the slot", () -> !postgres.query(slot).isEmpty());
     }
 
     void awaitTable(String name) throws Exception {
