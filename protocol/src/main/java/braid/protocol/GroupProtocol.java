@@ -797,7 +797,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset withUncheckedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips);
         }
     }
 }

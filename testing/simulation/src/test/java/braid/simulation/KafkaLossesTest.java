@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.metadata.ControlProtocol.Delta;
 import java.util.HashSet;
 import java.util.Set;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
@@ -82,9 +81,10 @@ final class KafkaLossesTest extends Story {
                 .setTopics(List.of(new OffsetCommitRequestTopic()
                         .setName(changes.name())
                         .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(2)))));
-        world.await(job.askForLeader(changes.name(), 0));
-        network.intercept((from, to, envelope, wire) ->
-                wire.accept(envelope, to.equals(late.name()) && envelope.message() instanceof Delta ? 400_000 : 0));
+        network.intercept((from, to, envelope, wire) -> {
+            boolean isNews = Set.of("Delta", "Proclaim").contains(envelope.message().getClass().getSimpleName());
+            wire.accept(envelope, isNews && to.equals(late.name()) ? 400_000 : 0);
+        });
         var step = world.await(cluster.operator.admin().previewRecovery(RECOVERED));
         cluster.history.expectForcedRecovery().ofShard(RECOVERED, step.stamp(), step.lastStamp());
         var recovered = cluster.operator.admin().recover(step);
