@@ -55,8 +55,9 @@ final class AskedPartition {
         return quietIn != null;
     }
 
-    boolean isInUse() {
-        return session.isInUse();
+    /** Returns whether its consumer still fetches, and was told this log start. */
+    boolean mayStayQuiet(long logStart) {
+        return session.isInUse() && answer.logStartOffset() == logStart;
     }
 
     /** Returns its last answer. That of a quiet one has no records. */

@@ -389,7 +389,6 @@ final class Fetch {
                 && item.refusal == null
                 && !item.isBeforeAGap
                 && item.answer.highWatermark() == partition.numbering.offsetAt(item.position)
-                && item.answer.logStartOffset() == partition.logStart.offset()
                 && partition.isLiveAt(item.position)
                 && call.connection().isOpen()) {
             item.asked.mayFallQuiet(partition, item.place);

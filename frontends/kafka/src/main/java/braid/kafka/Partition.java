@@ -245,7 +245,8 @@ final class Partition {
     }
 
     private void sweepQuiet() {
-        if (!logStart.isAtRest() || !quiet.stream().allMatch(AskedPartition::isInUse)) {
+        long start = logStart.offset();
+        if (!logStart.isAtRest() || !quiet.stream().allMatch(asked -> asked.mayStayQuiet(start))) {
             wakeQuiet();
             return;
         }

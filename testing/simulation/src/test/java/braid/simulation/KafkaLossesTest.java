@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import java.util.HashSet;
 import java.util.Set;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
@@ -72,7 +75,7 @@ final class KafkaLossesTest extends Story {
         stopTheMajority();
         network.heal();
         SimNode late = cluster.nodes.stream()
-                .filter(node -> !cluster.replicasOf(RECOVERED).contains(node))
+                .filter(node -> node.host.isUp() && node != survivor)
                 .reduce((first, last) -> last)
                 .orElseThrow();
         var job = new SimKafkaClient(cluster, cluster.newHost("job")).patiently();
@@ -81,6 +84,8 @@ final class KafkaLossesTest extends Story {
                 .setTopics(List.of(new OffsetCommitRequestTopic()
                         .setName(changes.name())
                         .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(2)))));
+        var topics = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(changes.name())));
+        world.await(job.call(SimNode.kafkaAddressOf(late.id()), topics, 9, MetadataResponseData.class));
         network.intercept((from, to, envelope, wire) -> {
             boolean isNews = Set.of("Delta", "Proclaim").contains(envelope.message().getClass().getSimpleName());
             wire.accept(envelope, isNews && to.equals(late.name()) ? 400_000 : 0);
