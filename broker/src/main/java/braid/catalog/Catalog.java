@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -247,6 +248,9 @@ public interface Catalog {
 
     /** Calls back after each change of this copy. */
     void onChange(Runnable listener);
+
+    /** Calls back with the id of each table or feed that has been made, changed or dropped. */
+    void onFeedChange(IntConsumer listener);
 
     /** Calls back after each change of the {@link #shardMap}. */
     default void onShardsMoved(Runnable listener) {

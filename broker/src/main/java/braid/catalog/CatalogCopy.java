@@ -1,7 +1,5 @@
 package braid.catalog;
 
-import static java.util.stream.Collectors.toUnmodifiableMap;
-
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -23,6 +21,7 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.Limits;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
@@ -37,11 +36,13 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,8 +66,12 @@ public final class CatalogCopy implements Catalog {
     private final List<String> seeds;
     private final CopyFile file;
     private final boolean keepsNewer;
-    private final List<Runnable> listeners = new ArrayList<>();
-    private final NavigableMap<String, Fact> facts = new TreeMap<>();
+    private final List<Consumer<Set<Integer>>> listeners = new ArrayList<>();
+
+    /** The feeds that have been made, changed or dropped since the listeners were last called. */
+    private Set<Integer> changedFeeds = new TreeSet<>();
+
+    private final Facts facts = new Facts();
 
     // What the data path asks for is kept decoded.
     private final Map<Integer, Member> members = new TreeMap<>();
@@ -79,7 +84,7 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Map<Fact, Layout>> layouts = new HashMap<>();
 
     private final KnownDates dates = new KnownDates();
-    private @Nullable Map<Integer, Feed> tables;
+    private Tables tables = Tables.NONE;
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
@@ -96,7 +101,7 @@ public final class CatalogCopy implements Catalog {
     private Supplier<CompletableFuture<Void>> refresher =
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
-    private long bytes;
+
     private volatile long drops;
     private @Nullable RetentionRules rules;
     private @Nullable DroppedTables droppedTables;
@@ -110,11 +115,12 @@ public final class CatalogCopy implements Catalog {
         folderMark = mark == null ? 0 : mark[0];
         keepsNewer = HistoryName.keepsNewer(host.disk());
         seeds = config.founders();
-        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::historyName);
+        file = new CopyFile(host, config.id(), facts::all, this::historyName);
         List<Fact> saved = file.load();
         branch = branchIn(saved);
         historyName = saved.isEmpty() && file.savedCluster() == 0 ? HistoryName.NONE : file.savedName();
         apply(saved);
+        changedFeeds.clear();
         followName(branch);
         savedHistoryId = historyId();
         if (cluster() != 0 && (cluster() != file.savedCluster() || !historyName.equals(file.savedName()))) {
@@ -280,12 +286,12 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public Map<Integer, Feed> tables() {
-        if (tables == null) {
-            tables = feedsById.values().stream()
-                    .filter(Feed::isTable)
-                    .collect(toUnmodifiableMap(Feed::id, feed -> feed));
-        }
         return tables;
+    }
+
+    /** Returns how many partitions the tables have, with those of dropped tables. */
+    public long partitions() {
+        return tables.partitions() + droppedTables().partitions();
     }
 
     @Override
@@ -327,7 +333,7 @@ public final class CatalogCopy implements Catalog {
 
     /** Returns what was last written under a key. One that never was counts as removed. */
     public Fact factAt(String key) {
-        return facts.getOrDefault(key, new Fact(key, Stamps.NONE, Bytes.EMPTY));
+        return Objects.requireNonNullElse(facts.get(key), new Fact(key, Stamps.NONE, Bytes.EMPTY));
     }
 
     @Override
@@ -340,7 +346,12 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public void onChange(Runnable listener) {
-        listeners.add(listener);
+        listeners.add(feeds -> listener.run());
+    }
+
+    @Override
+    public void onFeedChange(IntConsumer listener) {
+        listeners.add(feeds -> feeds.forEach(listener::accept));
     }
 
     @Override
@@ -444,7 +455,7 @@ public final class CatalogCopy implements Catalog {
 
     /** Returns the size of the keys and values. */
     public long bytes() {
-        return bytes;
+        return facts.bytes();
     }
 
     /**
@@ -458,15 +469,18 @@ public final class CatalogCopy implements Catalog {
         long after = !older.sharesHistoryWith(edition()) || older.version() < purgedThrough()
                 ? Stamps.NONE
                 : older.version();
-        return facts.values().stream()
-                .filter(fact -> fact.stamp() > after || isCharter(fact) || isBranch(fact))
+        if (after == Stamps.NONE) {
+            return facts.all();
+        }
+        return Stream.of(facts.after(after), facts.under(Schema.CHARTER.prefix()), facts.under(Schema.BRANCH.prefix()))
+                .flatMap(List::stream)
+                .distinct()
+                .sorted(Comparator.comparing(Fact::key))
                 .toList();
     }
 
     public List<Fact> tombstonesThrough(long stamp) {
-        return facts.values().stream()
-                .filter(fact -> fact.isRemoved() && fact.stamp() <= stamp)
-                .toList();
+        return facts.tombstonesThrough(stamp);
     }
 
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
@@ -517,7 +531,9 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void tellListeners() {
-        List.copyOf(listeners).forEach(Runnable::run);
+        Set<Integer> feeds = changedFeeds;
+        changedFeeds = new TreeSet<>();
+        List.copyOf(listeners).forEach(listener -> listener.accept(feeds));
     }
 
     /** Completes once a restart can no longer take this copy back to before the call. */
@@ -537,12 +553,7 @@ public final class CatalogCopy implements Catalog {
     private void apply(List<Fact> news) {
         charter = charterIn(news, charter);
         for (Fact fact : news) {
-            // A value that came in a message shares the whole message's array.
-            Fact old = facts.put(
-                    fact.key(),
-                    new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy())));
-            bytes += fact.value().length()
-                    + (old == null ? fact.key().length() : -old.value().length());
+            facts.put(fact);
             version = Math.max(version, fact.stamp());
         }
         news.forEach(this::index);
@@ -591,14 +602,15 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts)
-                .forEach(Map::clear);
-        tables = null;
+        changedFeeds.addAll(feedsById.keySet());
+        facts.clear();
+        List.of(members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
+        tables = Tables.NONE;
         rules = null;
         droppedTables = null;
         slow = Set.of();
         recoveries = List.of();
-        bytes = 0;
+
         shardMapIsStale = true;
         countDrop();
     }
@@ -610,7 +622,6 @@ public final class CatalogCopy implements Catalog {
 
     private void forget(Fact fact) {
         facts.remove(fact.key());
-        bytes -= fact.key().length() + fact.value().length();
     }
 
     private long purgedThrough() {
@@ -667,7 +678,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void indexFeed(int id) {
-        tables = null;
+        changedFeeds.add(id);
         Map<Fact, Layout> decoded = Objects.requireNonNullElse(layouts.remove(id), new IdentityHashMap<>());
         Feed old = feedsById.remove(id);
         if (old != null) {
@@ -679,6 +690,9 @@ public final class CatalogCopy implements Catalog {
             Feed feed = definition.feed().withLayouts(layoutsOf(id, decoded));
             feedsById.put(id, feed);
             feedsByName.put(feed.name(), feed);
+        }
+        if (id <= Limits.TABLES) {
+            tables = tables.with(id, feedsById.get(id));
         }
     }
 
@@ -710,7 +724,6 @@ public final class CatalogCopy implements Catalog {
     }
 
     private Stream<Fact> under(String prefix) {
-        return facts.tailMap(prefix).values().stream()
-                .takeWhile(fact -> fact.key().startsWith(prefix));
+        return facts.under(prefix).stream();
     }
 }

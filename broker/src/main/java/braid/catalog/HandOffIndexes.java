@@ -10,7 +10,11 @@ public final class HandOffIndexes {
     private final Map<Integer, HandOffIndex> byFeed = new HashMap<>();
 
     public HandOffIndexes(Catalog catalog) {
-        catalog.onChange(() -> byFeed.keySet().removeIf(feed -> catalog.feed(feed) == null));
+        catalog.onFeedChange(feed -> {
+            if (catalog.feed(feed) == null) {
+                byFeed.remove(feed);
+            }
+        });
     }
 
     @SuppressWarnings("ReferenceEquality") // To compare the layouts would cost what the index saves.

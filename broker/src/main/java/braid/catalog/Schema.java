@@ -1,6 +1,7 @@
 package braid.catalog;
 
 import braid.config.NodeConfig;
+import braid.host.Heap;
 import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.Feed;
@@ -181,6 +182,7 @@ public final class Schema {
      * How to reach a node, as the node itself says.
      *
      * @param configured what its file asks for; null in a card that an earlier release stored
+     * @param heapBytes 0 in such a card
      */
     public record Card(
             int node,
@@ -188,19 +190,21 @@ public final class Schema {
             String zone,
             String http,
             String kafka,
-            @Nullable ClusterSettings configured) {
+            @Nullable ClusterSettings configured,
+            long heapBytes) {
         public Card(int node, String address, String zone, String http, String kafka) {
-            this(node, address, zone, http, kafka, null);
+            this(node, address, zone, http, kafka, null, 0);
         }
 
-        public static Card of(NodeConfig config) {
+        public static Card of(NodeConfig config, Heap heap) {
             return new Card(
                     config.id(),
                     config.advertise(),
                     config.zone(),
                     config.http(),
                     config.kafka(),
-                    config.policy().asSettings());
+                    config.policy().asSettings(),
+                    heap.heapBytes());
         }
     }
 

@@ -131,6 +131,7 @@ final class Flow implements PageSource.Sink {
         snapshot = null;
         if (subscribers.remove(subscriber) && subscribers.isEmpty()) {
             leftAt = flows.now();
+            flows.activate(this);
             boolean mayComeBack = !subscriber.isOpen(); // An open one has found a better flow, or has stalled.
             if (!mayComeBack || failed || !topic.isSlowToOpen() || flows.hasTooManyUnattended()) {
                 close();
@@ -141,6 +142,25 @@ final class Flow implements PageSource.Sink {
     /** Returns whether it has waited long enough for a reader to come back. */
     boolean isAbandoned() {
         return !hasSubscribers() && flows.now() - leftAt >= KEEP_SLOW_MICROS;
+    }
+
+    /** Returns whether it has nothing to drop, to release or to join until a page or another flow comes. */
+    boolean isAtRest() {
+        return hasSubscribers()
+                && sharedRead.flows.size() == 1
+                && withheld == 0
+                && !ring.start().isBefore(ring.head());
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** A quiet stream may wait long for its next empty page, and until then two flows of it could not become one. */
+    void askToCatchUp() {
+        if (!closed && isTrailing() && !ring.start().isBefore(ring.head())) {
+            await(sharedRead.frontAfter(ring.head()));
+        }
     }
 
     void close() {

@@ -57,6 +57,9 @@ final class Flows {
     private final Sources sources;
     private final Map<FlowKey, SharedRead> sharedReads = new HashMap<>();
     private final Set<Flow> all = new LinkedHashSet<>();
+    /** The flows that are not {@linkplain Flow#isAtRest at rest}. Sweeps visit only these. */
+    private final Set<Flow> active = new LinkedHashSet<>();
+
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
 
@@ -84,7 +87,9 @@ final class Flows {
         context.counters()
                 .add(
                         "ring_bytes",
-                        () -> all.stream().mapToLong(flow -> flow.ring.bytes()).sum());
+                        () -> active.stream()
+                                .mapToLong(flow -> flow.ring.bytes())
+                                .sum());
     }
 
     /** Finds or starts a flow for a subscriber, or queues it. */
@@ -117,7 +122,14 @@ final class Flows {
         }
     }
 
+    void activate(Flow flow) {
+        if (!flow.isClosed()) {
+            active.add(flow);
+        }
+    }
+
     void onPage(Flow flow, Page page) {
+        activate(flow);
         boolean trails = flow.isTrailing();
         if (trails) {
             flow.sharedRead.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
@@ -133,6 +145,7 @@ final class Flows {
 
     void forget(Flow flow) {
         all.remove(flow);
+        active.remove(flow);
         trailing.remove(flow);
         if (flow.sharedRead.flows.remove(flow) && flow.sharedRead.flows.isEmpty()) {
             topicsWithFlows--;
@@ -203,7 +216,7 @@ final class Flows {
     }
 
     private List<Flow> unattended() {
-        return all.stream().filter(flow -> !flow.hasSubscribers()).toList();
+        return active.stream().filter(flow -> !flow.hasSubscribers()).toList();
     }
 
     private SharedRead sharedReadOf(FlowKey topic) {
@@ -265,6 +278,7 @@ final class Flows {
         all.add(flow);
         topicsWithFlows += sharedRead.flows.isEmpty() ? 1 : 0;
         sharedRead.flows.add(flow);
+        sharedRead.flows.forEach(this::activate);
         if (flow.isTrailing()) {
             trailing.add(flow);
         }
@@ -289,7 +303,7 @@ final class Flows {
         unattended().stream().filter(Flow::isAbandoned).forEach(Flow::close);
         laggards = 0;
         trailing.clear();
-        all.stream().filter(Flow::isTrailing).forEach(trailing::add);
+        active.stream().filter(Flow::isTrailing).forEach(trailing::add);
         for (Flow flow : trailing) {
             laggards += flow.subscribers().size();
         }
@@ -297,8 +311,9 @@ final class Flows {
         laggards += ready.size();
         long placesWanted = placesWantedBy(ready) - (MAX_TRAILING - trailing.size());
         long turnBegan = now() - TURN_MICROS;
-        for (Flow flow : List.copyOf(all)) {
+        for (Flow flow : List.copyOf(active)) {
             flow.sharedRead.join(flow); // On a quiet stream no next page will do it, and each flow holds a place.
+            flow.askToCatchUp();
             flow.trim();
             flow.goOn();
             if (flow.isStalledSince(turnBegan)
@@ -306,16 +321,17 @@ final class Flows {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
+        active.removeIf(Flow::isAtRest);
         limitWaitingFlows();
         placeQueuedSoon();
     }
 
     /** Closes those that have waited longest. Their subscribers get new flows when they can take more. */
     private void limitWaitingFlows() {
-        if (all.stream().mapToLong(flow -> flow.ring.bytes()).sum() > ringBudget()) {
-            List.copyOf(all).forEach(Flow::trim); // Each filled its share while there were fewer.
+        if (active.stream().mapToLong(flow -> flow.ring.bytes()).sum() > ringBudget()) {
+            List.copyOf(active).forEach(Flow::trim); // Each filled its share while there were fewer.
         }
-        List<Flow> waiting = all.stream()
+        List<Flow> waiting = active.stream()
                 .filter(flow -> flow.hasSubscribers() && flow.isStalled())
                 .sorted(Comparator.comparingLong(Flow::takenAt).reversed())
                 .toList();

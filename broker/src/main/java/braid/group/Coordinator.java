@@ -19,6 +19,7 @@ import braid.shard.LossJudge;
 import braid.shard.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class Coordinator {
     final StopRule stops;
     final Shard shard;
     private final NodeContext context;
+    private final Consumer<Coordinator> onStored;
     private final TicketIssuer passes;
     private final UncommittedWatch uncommitted;
     final Sessions sessions = new Sessions(member -> answer(member, true));
@@ -50,6 +52,10 @@ final class Coordinator {
     PageChecks.@Nullable Findings findings;
 
     private int ticksSinceWrite;
+
+    /** Whether nothing has happened since it last looked for progress that is worth a checkpoint. */
+    private boolean isSettled;
+
     private boolean refreshing;
     private final StreamAssignor assignor = new StreamAssignor();
     private boolean stopped;
@@ -62,8 +68,10 @@ final class Coordinator {
             GroupRoom room,
             DecodedGroups decoded,
             FeedEnds ends,
-            LossJudge judge) {
+            LossJudge judge,
+            Consumer<Coordinator> onStored) {
         this.context = context;
+        this.onStored = onStored;
         this.passes = passes;
         this.shard = shard;
         this.name = name;
@@ -163,6 +171,7 @@ final class Coordinator {
         sessions.onHeard(sync.member());
         uncommitted.onHeard(sync.member());
         reports.hear(group, sync);
+        isSettled = false;
         learnOfStreams(sync.streams(), group);
         if (sync.purpose() != Purpose.LISTEN) {
             return syncAfterWrite(
@@ -193,10 +202,18 @@ final class Coordinator {
         return register.wasRefused()
                 || sessions.isAnyOverdue()
                 || kafkaWatch.isOverdue(outline)
-                || (++ticksSinceWrite >= CHECKPOINT_TICKS && !reports.isEmpty() && isWorthACheckpoint());
+                || (++ticksSinceWrite >= CHECKPOINT_TICKS && !reports.isEmpty() && needsCheckpoint());
+    }
+
+    /** A write that is under way may not have the last reports, but its end unsettles the group again. */
+    private boolean needsCheckpoint() {
+        boolean hasNews = !isSettled;
+        isSettled = true;
+        return hasNews && isWorthACheckpoint();
     }
 
     void onCatalogChanged() {
+        isSettled = false;
         GroupRecord group = register.stored();
         if (group != null && !group.equals(share(emptiedIfStopped(group)))) {
             write();
@@ -320,8 +337,10 @@ final class Coordinator {
     }
 
     private void onWritten() {
+        isSettled = false;
         ticksSinceWrite = 0;
         if (!stopped) {
+            onStored.accept(this);
             matchStored();
             react();
         }

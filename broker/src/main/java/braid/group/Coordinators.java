@@ -1,8 +1,12 @@
 package braid.group;
 
-import braid.host.Loop;
+import braid.catalog.ByFeed;
+import braid.catalog.Catalog;
+import braid.catalog.Catalog.Recovery;
 import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.peer.NodeContext;
+import braid.peer.Ticker;
 import braid.shard.LossJudge;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -21,6 +25,11 @@ final class Coordinators implements Shards.Observer {
     /** About what a stream takes in a stored group. */
     private static final int SEAT_BYTES = 24;
 
+    private static final int NO_FEED = 0;
+
+    /** What a {@link StopRule} takes from the catalog, besides the group's feeds. */
+    private record Past(long history, List<Recovery> recoveries, ShardMap shards) {}
+
     private final NodeContext context;
     private final Shards shards;
     private final Map<String, Coordinator> byGroup = new TreeMap<>();
@@ -31,11 +40,14 @@ final class Coordinators implements Shards.Observer {
     private final FeedEnds ends;
     private final LossJudge judge;
     private final DecodedGroups decoded;
-    private Loop.@Nullable Timer ticker;
+    private final Ticker<Coordinator> ticker;
+    private final ByFeed<Coordinator> byFeed = new ByFeed<>();
+    private @Nullable Past past;
 
     Coordinators(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
+        this.ticker = new Ticker<>(context.loop(), Sessions.TICK_MILLIS * 1000L, this::tick);
         this.chores = new PacedTasks(context.loop());
         this.ends = new FeedEnds(context.loop(), locate -> context.peers().call(context.self(), locate));
         this.judge = new LossJudge(context.catalog(), context.leaders());
@@ -46,17 +58,32 @@ final class Coordinators implements Shards.Observer {
     void start() {
         shards.observe(room);
         shards.observe(this);
-        context.catalog().onChange(() -> {
-            byGroup.values().forEach(each -> addChore(each, "share", Coordinator::onCatalogChanged));
-            chores.begin();
+        Catalog catalog = context.catalog();
+        catalog.onFeedChange(feed -> {
+            tellOfCatalog(byFeed.of(feed));
+            if (!catalog.recoveries().isEmpty()) {
+                tellOfCatalog(byFeed.of(NO_FEED)); // A loss may stop a Kafka group for any of its topics.
+            }
         });
+        catalog.onChange(() -> {
+            Past now = new Past(catalog.history(), catalog.recoveries(), catalog.shardMap());
+            if (!now.equals(past)) {
+                past = now;
+                tellOfCatalog(List.copyOf(byGroup.values()));
+            }
+        });
+    }
+
+    private void tellOfCatalog(List<Coordinator> concerned) {
+        concerned.forEach(each -> addChore(each, "share", Coordinator::onCatalogChanged));
+        chores.begin();
     }
 
     @Override
     public void onLeadership(Shard shard, boolean leading) {
         for (Coordinator coordinator : List.copyOf(byGroup.values())) {
             if (coordinator.shard.id() == shard.id()) {
-                byGroup.remove(coordinator.name);
+                forget(coordinator);
                 coordinator.stop();
             }
         }
@@ -75,16 +102,31 @@ final class Coordinators implements Shards.Observer {
 
     /** Returns the coordinator of a group in a shard that this node leads, starting it if need be. */
     Coordinator of(Shard shard, String group) {
-        if (ticker == null) {
-            ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
+        Coordinator coordinator = byGroup.get(group);
+        if (coordinator == null) {
+            coordinator = new Coordinator(context, shard, group, passes, room, decoded, ends, judge, this::fileByFeed);
+            byGroup.put(group, coordinator);
+            ticker.add(coordinator);
+            fileByFeed(coordinator);
         }
-        return byGroup.computeIfAbsent(
-                group, name -> new Coordinator(context, shard, name, passes, room, decoded, ends, judge));
+        return coordinator;
+    }
+
+    private void fileByFeed(Coordinator coordinator) {
+        if (coordinator.equals(byGroup.get(coordinator.name))) {
+            byFeed.put(coordinator, coordinator.register.feed());
+        }
+    }
+
+    private void forget(Coordinator coordinator) {
+        byGroup.remove(coordinator.name);
+        ticker.remove(coordinator);
+        byFeed.remove(coordinator);
     }
 
     private void startIfNeeded(Shard shard, String group) {
         if (led.contains(shard) && !byGroup.containsKey(group) && isNeedless(of(shard, group))) {
-            byGroup.remove(group);
+            forget(of(shard, group));
         }
     }
 
@@ -106,17 +148,16 @@ final class Coordinators implements Shards.Observer {
         return coordinator.isIdle() && !KafkaWatch.hasMembers(coordinator.register.outline());
     }
 
-    private void tick() {
-        byGroup.values().removeIf(Coordinators::isNeedless);
-        for (Coordinator coordinator : byGroup.values()) {
-            if (coordinator.tick()) {
-                addChore(coordinator, "write", Coordinator::writeIfChanged);
-            }
+    /** Returns whether the coordinator is still needed. */
+    private boolean tick(Coordinator coordinator) {
+        if (isNeedless(coordinator)) {
+            forget(coordinator);
+            return false;
         }
-        chores.begin();
-        if (byGroup.isEmpty() && ticker != null) {
-            ticker.cancel();
-            ticker = null;
+        if (coordinator.tick()) {
+            addChore(coordinator, "write", Coordinator::writeIfChanged);
+            chores.begin();
         }
+        return true;
     }
 }

@@ -133,7 +133,7 @@ public final class Merger implements PageSource {
 
     @Override
     public void open() {
-        mergers.add(this);
+        mergers.add(this, feed.id());
         startStretch();
     }
 
@@ -235,15 +235,24 @@ public final class Merger implements PageSource {
         int weight = news.weight();
         readAhead.onReceived(weight);
         mergers.onReceived(weight);
+        wantHeartbeat();
         advanceSoon();
     }
 
-    void onHeartbeat() {
+    /** Returns whether it needs another. */
+    boolean onHeartbeat() {
         if (subscriptions.stream().allMatch(ShardSubscription::hasAnswered)) {
             readAhead.shrinkTo(heldBytes());
         }
         // Progress that was not worth a page when it came must not wait for news that may never come.
         advanceSoon();
+        return readAhead.bytes() > heldBytes();
+    }
+
+    private void wantHeartbeat() {
+        if (!closed) {
+            mergers.heartbeats.add(this);
+        }
     }
 
     /** Advances at the end of this turn of the loop, so that what arrives together makes one page. */
@@ -363,6 +372,9 @@ public final class Merger implements PageSource {
             }
             if (ready.isEmpty() && !isProgressWanted()) {
                 largeEntries.releaseThrough(merged);
+                if (merged > position.completeStamp()) {
+                    wantHeartbeat();
+                }
                 return;
             }
             packNextPage();

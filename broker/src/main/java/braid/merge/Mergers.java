@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.catalog.ByFeed;
 import braid.catalog.HandOffIndexes;
 import braid.host.HeapShare;
 import braid.model.BraidException;
@@ -11,6 +12,7 @@ import braid.model.Position;
 import braid.model.View;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
+import braid.peer.Ticker;
 import braid.shard.ShardProtocol.News;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,8 +28,13 @@ public final class Mergers {
     final IncomingSubscriptions incomingSubscriptions;
     final LargeEntries largeEntries;
     final CreditBudget readAhead;
+
+    /** The mergers that have progress to pass on, or a claim to give back. */
+    final Ticker<Merger> heartbeats;
+
     private final CompleteSnapshots completeSnapshots;
     private final Set<Merger> running = new LinkedHashSet<>();
+    private final ByFeed<Merger> byFeed = new ByFeed<>();
     private long uncheckedBytes;
     private long pages;
     private long changes;
@@ -46,9 +53,9 @@ public final class Mergers {
                         News.class,
                         (link, news) -> incomingSubscriptions.with(
                                 link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
-        context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
+        context.catalog().onFeedChange(feed -> byFeed.of(feed).forEach(Merger::onCatalogChanged));
         context.catalog().onShardsMoved(() -> List.copyOf(running).forEach(Merger::onShardsMoved));
-        context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::onHeartbeat));
+        this.heartbeats = new Ticker<>(context.loop(), Merger.HEARTBEAT_MICROS, Merger::onHeartbeat);
         context.counters().add("mergers", running::size);
         context.counters()
                 .add(
@@ -69,12 +76,15 @@ public final class Mergers {
                 : new Merger(this, feed, view, after, earliestAt, sink);
     }
 
-    void add(Merger merger) {
+    void add(Merger merger, int feed) {
         running.add(merger);
+        byFeed.put(merger, feed);
     }
 
     void remove(Merger merger) {
         running.remove(merger);
+        byFeed.remove(merger);
+        heartbeats.remove(merger);
     }
 
     void onReceived(int bytes) {

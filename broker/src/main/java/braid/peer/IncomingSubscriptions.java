@@ -10,6 +10,7 @@ import braid.protocol.ReadProtocol.Ended;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Leads what other nodes send, and the loss of those nodes, to this node's {@link IncomingSubscription}s. */
@@ -18,6 +19,10 @@ public final class IncomingSubscriptions {
 
     final NodeContext context;
     private final Map<Integer, IncomingSubscription> byId = new LinkedHashMap<>();
+
+    /** How many come from each node. */
+    private final Map<Integer, Integer> byNode = new TreeMap<>();
+
     private int lastId;
     private List<Schema.Slow> slow = List.of();
 
@@ -34,9 +39,7 @@ public final class IncomingSubscriptions {
         context.peers().onLost(this::onLost);
         context.catalog().onChange(this::onCatalogChanged);
         context.loop()
-                .every(
-                        KEEP_LINKS_MICROS,
-                        () -> byId.values().forEach(incoming -> context.peers().to(incoming.node())));
+                .every(KEEP_LINKS_MICROS, () -> List.copyOf(byNode.keySet()).forEach(context.peers()::to));
     }
 
     /** Acts on the incoming subscription that a message is for, unless it has moved on. */
@@ -49,11 +52,15 @@ public final class IncomingSubscriptions {
 
     int register(IncomingSubscription incoming) {
         byId.put(++lastId, incoming);
+        byNode.merge(incoming.node(), 1, Integer::sum);
         return lastId;
     }
 
     void unregister(int id) {
-        byId.remove(id);
+        IncomingSubscription gone = byId.remove(id);
+        if (gone != null) {
+            byNode.computeIfPresent(gone.node(), (node, count) -> count == 1 ? null : count - 1);
+        }
     }
 
     private void onCatalogChanged() {

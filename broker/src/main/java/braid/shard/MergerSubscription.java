@@ -1,5 +1,6 @@
 package braid.shard;
 
+import java.util.concurrent.atomic.LongAdder;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
@@ -38,7 +39,7 @@ final class MergerSubscription extends OutgoingSubscription {
 
     private final Shard shard;
     private final Loop loop;
-    private final HistoryPace pace;
+    private final HistoryPace pace; private final LongAdder visits;
     private final OpenWatch request;
     private final KeyFilter filter;
     private @Nullable Registration registration;
@@ -48,6 +49,9 @@ final class MergerSubscription extends OutgoingSubscription {
     private @Nullable PartitionSet toRead;
 
     private long fence = Fences.NO_LIMIT;
+    /** The {@linkplain MergerSubscriptions#registerChanges state of the registers} in which the fence was found. */
+    private long fenceFoundIn = -1;
+
     /** What was trimmed up to this stamp is known not to be the view's. */
     private long nothingThrough = Stamps.NONE;
     /** Whether a watched partition may have changed after {@link #position}. */
@@ -61,11 +65,11 @@ final class MergerSubscription extends OutgoingSubscription {
     /** A merger that is short of memory gives little credit, and no overdraft may be larger than that. */
     private long mostCredit = 1;
 
-    MergerSubscription(Shard shard, Loop loop, HistoryPace pace, Link link, OpenWatch request) {
+    MergerSubscription(Shard shard, Loop loop, HistoryPace pace, LongAdder visits, Link link, OpenWatch request) {
         super(link, request.id(), request.credit());
         this.shard = shard;
         this.loop = loop;
-        this.pace = pace;
+        this.pace = pace; this.visits = visits;
         this.request = request;
         this.filter = new KeyFilter(request.prefixes());
         this.position = request.after();
@@ -73,21 +77,30 @@ final class MergerSubscription extends OutgoingSubscription {
 
     /** Registers before the first look, so that no change can fall in between. */
     void start() {
-        registration = shard.logs().register(request.partitions(), () -> ready = true);
+        registration = shard.logs().register(request.partitions(), this::wake);
         shard.watches().add(this);
-        findFence();
         pump();
     }
 
-    void findFence() {
-        Fencing fencing = request.fencing();
-        if (fencing != null) {
-            fence = Fences.limit(shard.registers(), fencing);
+    private void wake() {
+        if (!ready) {
+            ready = true;
+            shard.watches().pumpAfterNextEntry(this);
         }
     }
 
+    /** Looks for the fence only when it is needed, so that a change of the registers costs an idle watch nothing. */
+    private long fence() {
+        Fencing fencing = request.fencing();
+        if (fencing != null && fenceFoundIn != shard.watches().registerChanges()) {
+            fenceFoundIn = shard.watches().registerChanges();
+            fence = Fences.limit(shard.registers(), fencing);
+        }
+        return fence;
+    }
+
     @Override
-    protected void pump() {
+    protected void pump() { visits.increment();
         if (request.recoveries() < shard.watches().recoveries()) {
             // Its readers may have seen lost changes of any shard, and their cursors have not been checked for that.
             end(new BraidException(ErrorCode.UNAVAILABLE, "The stream's node has not heard of a forced recovery yet."));
@@ -98,6 +111,9 @@ final class MergerSubscription extends OutgoingSubscription {
             if (limit <= position.completeStamp()) {
                 if (!answered) {
                     report(position.completeStamp(), List.of(), 0);
+                }
+                if (ready || awaited() > position.completeStamp()) {
+                    shard.watches().pumpAfterNextEntry(this);
                 }
                 return;
             }
@@ -111,7 +127,7 @@ final class MergerSubscription extends OutgoingSubscription {
         }
     }
 
-    void heartbeat() {
+    void heartbeat() { visits.increment();
         if (!ready && !reading && canSend() && limit() > position.completeStamp()) {
             report(limit(), List.of(), 0);
         }
@@ -132,7 +148,7 @@ final class MergerSubscription extends OutgoingSubscription {
         return settled && shard.span().isSettled()
                 ? Math.min(
                         Math.min(shard.closedStamp(), shard.span().end()),
-                        Math.min(fence, request.stretch().end()))
+                        Math.min(fence(), request.stretch().end()))
                 : Stamps.NONE - 1;
     }
 

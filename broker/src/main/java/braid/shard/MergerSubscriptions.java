@@ -18,9 +18,24 @@ final class MergerSubscriptions {
     /** Long enough for an ordinary election, which is no reason to move. */
     private static final long GRACE_MICROS = 200_000;
 
+    /** Quiet watches take turns at hearing how far the shard has come, so thousands cost no more than this many. */
+    private static final int HEARTBEATS_A_SECOND = 128;
+
+    private static final int HEARTBEATS_A_STEP = 16;
+    private static final long STEP_MICROS = 1_000_000L * HEARTBEATS_A_STEP / HEARTBEATS_A_SECOND;
+
     private final Shard shard;
     private final NodeContext context;
+
+    /** In the order of their turns for a heartbeat. */
     private final Set<MergerSubscription> open = new LinkedHashSet<>();
+
+    /** Those that have news, or wait for a stamp. An entry costs nothing for the others. */
+    private final Set<MergerSubscription> due = new LinkedHashSet<>();
+
+    private long registerChanges;
+    
+    private int recoveriesAtLastPump;
     private Loop.@Nullable Timer grace;
     private long noteVersion = Stamps.NONE;
     private int notedRecoveries;
@@ -38,6 +53,7 @@ final class MergerSubscriptions {
 
     void remove(MergerSubscription watch) {
         open.remove(watch);
+        due.remove(watch);
         shard.replica().wantPromptCommits(!open.isEmpty());
     }
 
@@ -65,21 +81,52 @@ final class MergerSubscriptions {
         return Math.max(notedRecoveries, context.catalog().recoveries().size());
     }
 
-    void pump() {
-        if (!open.isEmpty()) {
-            List.copyOf(open).forEach(MergerSubscription::pump);
+    /** Returns a number that rises with each change of the shard's registers. */
+    long registerChanges() {
+        return registerChanges;
+    }
+
+    
+
+    void pumpAfterNextEntry(MergerSubscription watch) {
+        if (watch.isOpen()) {
+            due.add(watch);
         }
     }
 
-    /** Lets quiet watches learn how far the shard has come. */
+    void pump() {
+        if (recoveries() != recoveriesAtLastPump) {
+            recoveriesAtLastPump = recoveries();
+            due.addAll(open);
+        }
+        if (!due.isEmpty()) {
+            List<MergerSubscription> now = List.copyOf(due);
+            now.forEach(due::remove); // Clearing would cost as much as the set was ever large.
+            now.forEach(MergerSubscription::pump);
+        }
+    }
+
+    /** Lets quiet watches learn how far the shard has come. Call it once a second. */
     void heartbeat() {
         onStatusChanged();
-        List.copyOf(open).forEach(MergerSubscription::heartbeat);
+        heartbeat(Math.min(HEARTBEATS_A_SECOND, open.size()));
+    }
+
+    private void heartbeat(int count) {
+        for (int left = Math.min(count, HEARTBEATS_A_STEP); left > 0 && !open.isEmpty(); left--) {
+            MergerSubscription watch = open.iterator().next();
+            open.remove(watch);
+            open.add(watch);
+            watch.heartbeat();
+        }
+        if (count > HEARTBEATS_A_STEP) {
+            context.loop().schedule(STEP_MICROS, () -> heartbeat(count - HEARTBEATS_A_STEP));
+        }
     }
 
     void onRegistersChanged() {
         readNote();
-        open.forEach(MergerSubscription::findFence);
+        registerChanges++;
     }
 
     void onStatusChanged() {

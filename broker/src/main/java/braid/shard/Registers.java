@@ -40,9 +40,15 @@ public final class Registers {
 
     /** Returns the registers whose keys start with a prefix, in order of key. */
     public List<Register> under(String prefix) {
-        return byKey.tailMap(prefix).values().stream()
-                .takeWhile(register -> register.key.startsWith(prefix))
-                .toList();
+        List<Register> found = new ArrayList<>();
+        // A stream would first count the whole tail.
+        for (Register register : byKey.tailMap(prefix).values()) {
+            if (!register.key.startsWith(prefix)) {
+                break;
+            }
+            found.add(register);
+        }
+        return found;
     }
 
     /** Returns why puts cannot be applied within their quotas, or null if they can. */

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import java.util.concurrent.atomic.LongAdder;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -109,7 +110,7 @@ public final class Shards {
     final WriterRoom writerRoom = new WriterRoom(this);
 
     private final OutgoingSubscriptions outgoingSubscriptions;
-    private final HistoryPace historyPace;
+    private final HistoryPace historyPace; private final LongAdder watchVisits = new LongAdder();
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
@@ -171,6 +172,10 @@ public final class Shards {
                         () -> all().stream()
                                 .mapToInt(shard -> shard.watches().size())
                                 .sum());
+        context.counters()
+                .add(
+                        "watch_visits_total",
+                        watchVisits::sum);
         listen(context.dispatcher());
     }
 
@@ -425,7 +430,7 @@ public final class Shards {
             link.send(new Ended(request.id(), Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why))));
             return;
         }
-        MergerSubscription watch = new MergerSubscription(shard, context.loop(), historyPace, link, request);
+        MergerSubscription watch = new MergerSubscription(shard, context.loop(), historyPace, watchVisits, link, request);
         outgoingSubscriptions.open(watch);
         watch.start();
     }

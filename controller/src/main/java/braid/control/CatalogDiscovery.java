@@ -56,7 +56,7 @@ final class CatalogDiscovery {
         this.replicas = replicas;
         this.catalog = catalog;
         this.spreader = spreader;
-        this.card = Card.of(context.config());
+        this.card = Card.of(context.config(), context.host());
     }
 
     void start() {

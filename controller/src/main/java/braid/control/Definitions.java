@@ -21,6 +21,7 @@ import braid.model.Layout;
 import braid.model.Limits;
 import braid.model.Table;
 import braid.peer.NodeContext;
+import braid.placement.TableRoom;
 import braid.protocol.AdminProtocol.CreateFeed;
 import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.Created;
@@ -57,6 +58,7 @@ final class Definitions {
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Ids ids;
+    private final Alignment topics = new Alignment();
 
     Definitions(NodeContext context, CatalogCopy catalog, Editor editor) {
         this.context = context;
@@ -67,6 +69,8 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
+        catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
         new TopicRules(context, catalog, editor).start();
         new TableEditor(context, editor, this::remove).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);
@@ -147,6 +151,7 @@ final class Definitions {
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             checkRoom(catalog, draft);
+            TableRoom.checkNew(catalog, feed.isTable() ? feed.tables().get(0).partitions() : 0, draft.bytes());
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
@@ -162,7 +167,7 @@ final class Definitions {
     }
 
     private Feed withheldIfApart(Feed feed, boolean mayBeApart) {
-        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && Alignment.wouldBeApart(feed, catalog.feeds()));
+        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && topics.wouldBeApart(feed));
     }
 
     private Feed newPinnedTable(Draft draft, CreateTable request) {
@@ -206,12 +211,7 @@ final class Definitions {
     }
 
     private void checkRoomForPartitions(int added) {
-        long partitions = added
-                + catalog.droppedTables().partitions()
-                + catalog.feeds().stream()
-                        .filter(Feed::isTable)
-                        .mapToLong(feed -> feed.tables().get(0).partitions())
-                        .sum();
+        long partitions = added + catalog.partitions();
         if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,

@@ -249,7 +249,7 @@ final class Founders {
                 .map(addresses::get)
                 .toList();
         boolean hasFounder = !friendly.isEmpty()
-                || addresses.contains(Card.of(context.config()).address());
+                || addresses.contains(Card.of(context.config(), context.host()).address());
         if (other != null && other.endedHistories().contains(catalog.historyName())) {
             stop(endedFolder("the founder " + addresses.get(founder), other));
         } else if (otherHistory != null && catalog.hasNamedRestore() && !isMost(namesakes())) {

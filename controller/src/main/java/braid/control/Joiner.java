@@ -58,7 +58,7 @@ final class Joiner {
         this.context = context;
         this.catalog = catalog;
         this.spreader = spreader;
-        this.card = Card.of(context.config());
+        this.card = Card.of(context.config(), context.host());
         this.founders = founders;
     }
 

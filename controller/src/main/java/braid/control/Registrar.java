@@ -174,7 +174,7 @@ final class Registrar {
         if (catalog.cluster() == 0) {
             draft.put(new Charter(context.loop().random().nextLong(1, Long.MAX_VALUE), 0, false, 0));
             draft.put(Holding.at(Catalog.SHARD, founders));
-            draft.put(new Member(Card.of(context.config()), Duty.SERVING, false));
+            draft.put(new Member(Card.of(context.config(), context.host()), Duty.SERVING, false));
         }
     }
 

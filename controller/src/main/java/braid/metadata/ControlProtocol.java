@@ -77,6 +77,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
+     * @param writtenPartitions how many partitions of its replicas have ever had a change
      */
     public record Report(
             int node,
@@ -91,7 +92,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             boolean onProbation,
             List<Integer> unreached,
             List<Integer> lostTables,
-            Losses losses) {}
+            Losses losses,
+            long writtenPartitions) {}
 
     /**
      * What a node keeps of what the cluster has lost.

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,11 @@ public final class Editor {
     private final List<Consumer<Draft>> lossJobs = new ArrayList<>();
     private @Nullable Restatement restatement;
     private @Nullable TicketRound nextTickets;
+
+    /** The registers that the copy last took in whole, and how far they had come when it last took in any. */
+    private @Nullable Registers copied;
+
+    private Edition copiedEdition = Edition.NONE;
     private boolean busy;
     private boolean lastWasUrgent;
 
@@ -101,7 +107,7 @@ public final class Editor {
 
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
-                copyFrom(shard);
+                copyChanged(shard, changed);
             }
 
             @Override
@@ -366,12 +372,47 @@ public final class Editor {
 
     private void copyFrom(Shard shard) {
         if (shard.id() == Catalog.SHARD) {
-            catalog.absorb(factsIn(shard));
+            List<Fact> all = factsIn(shard);
+            copied = shard.registers();
+            copiedEdition = Edition.of(all);
+            catalog.absorb(all);
         }
     }
 
+    /** A copy that has all earlier entries of the same history needs only the facts of this one. */
+    private void copyChanged(Shard shard, List<Registers.Register> changed) {
+        if (shard.id() != Catalog.SHARD) {
+            return;
+        }
+        if (!shard.registers().equals(copied)
+                || !copiedEdition.sharesHistoryWith(catalog.edition())
+                || copiedEdition.isAfter(catalog.edition())
+                || changed.stream().anyMatch(Editor::needsWholeCopy)) {
+            copyFrom(shard);
+            return;
+        }
+        copiedEdition = new Edition(
+                copiedEdition.epoch(),
+                copiedEdition.branch(),
+                changed.stream()
+                        .filter(register -> register.value() != null)
+                        .mapToLong(Registers.Register::stamp)
+                        .reduce(copiedEdition.version(), Math::max));
+        catalog.absorb(factsOf(changed));
+    }
+
+    private static boolean needsWholeCopy(Registers.Register changed) {
+        return Stream.of(Schema.CHARTER, Schema.BRANCH, Schema.PURGED)
+                .anyMatch(kind -> changed.key().startsWith(kind.prefix()));
+    }
+
     public static List<Fact> factsIn(Shard own) {
-        return own.registers().under("").stream()
+        return factsOf(own.registers().under(""));
+    }
+
+    private static List<Fact> factsOf(List<Registers.Register> registers) {
+        return registers.stream()
+                .filter(register -> register.value() != null)
                 .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
                 .toList();
     }

@@ -157,6 +157,9 @@ public final class Surveyor {
                         .flatMap(shard -> LostTables.in(shard, catalog).stream())
                         .distinct()
                         .toList(),
-                losses.get());
+                losses.get(),
+                shards.all().stream()
+                        .mapToLong(shard -> shard.logs().writtenPartitions())
+                        .sum());
     }
 }

@@ -17,6 +17,7 @@ import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.placement.Assessment;
 import braid.placement.ReplicaSets;
+import braid.placement.TableRoom;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
@@ -82,6 +83,7 @@ final class ClusterDoctor {
                     "Admit only a host that was never removed.");
         }
         status.problems().forEach(doctor::examineLostChanges);
+        status.problems().forEach(doctor::examineHeap);
         status.nodes().stream()
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
@@ -294,6 +296,18 @@ final class ClusterDoctor {
                     WARNING,
                     Ailment.LOST_CHANGES,
                     problem.substring(Assessment.LOST_CHANGES.length(), problem.indexOf(',')),
+                    problem.substring(0, remedy - 1),
+                    problem.substring(remedy));
+        }
+    }
+
+    private void examineHeap(String problem) {
+        if (problem.startsWith(TableRoom.SHORTAGE)) {
+            int remedy = problem.indexOf(". ") + 2;
+            add(
+                    CRITICAL,
+                    Ailment.HEAP_TOO_SMALL,
+                    problem.substring(TableRoom.SHORTAGE.length(), problem.indexOf(':')),
                     problem.substring(0, remedy - 1),
                     problem.substring(remedy));
         }

@@ -196,6 +196,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         GROUPS_IN_DOUBT,
         TABLE_DROPPED,
         SNAPSHOT_INCOMPLETE,
-        COMPACTION_STALLED
+        COMPACTION_STALLED,
+        HEAP_TOO_SMALL
     }
 }

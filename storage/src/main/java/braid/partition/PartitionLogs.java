@@ -54,7 +54,7 @@ public final class PartitionLogs {
         return piece;
     }
 
-    /** Returns the rising partition ids at which some registered reader's share begins or ends. */
+    /** Returns the rising partition ids within tables at which some registered reader's share begins or ends. */
     public long[] watchedBounds() {
         return watchers.bounds();
     }
@@ -208,6 +208,11 @@ public final class PartitionLogs {
         return Arrays.stream(activityAfter(0).partitions())
                 .mapToInt(PartitionIds::table)
                 .reduce(0, Math::max);
+    }
+
+    /** Returns how many partitions have ever had a change. Each takes some heap for good. */
+    public int writtenPartitions() {
+        return live.writtenPartitions();
     }
 
     /** Returns the stamp of the last change, or 0. */

@@ -162,6 +162,10 @@ public final class LiveLogs {
                 .toList();
     }
 
+    public int writtenPartitions() {
+        return readiness.size();
+    }
+
     /** Returns the stamp of the last change. */
     public long lastStamp() {
         return lastStamp;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadinessSet {
     private final Visits visits;
     private @Nullable Subtree root;
+    private int size;
 
     ReadinessSet(Visits visits) {
         this.visits = visits;
@@ -43,6 +44,7 @@ final class ReadinessSet {
             return known;
         }
         PartitionLog log = new PartitionLog(partition);
+        size++;
         Branch home = found == null ? parent : new Branch(found, partition);
         if (home != null) {
             home.adopt(log);
@@ -51,6 +53,11 @@ final class ReadinessSet {
             root = home == null ? log : home;
         }
         return log;
+    }
+
+    /** Returns how many partitions it has. */
+    int size() {
+        return size;
     }
 
     /** Moves a partition that has just had some changes to the front. */
