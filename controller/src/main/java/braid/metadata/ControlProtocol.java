@@ -62,6 +62,10 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(165)
     public record Delta(long cluster, List<Fact> facts, boolean current) implements Message {}
 
+    /** Asks a node to mark its data folder, durably, so that no release without this version starts on it. */
+    @Tag(1782)
+    public record MarkVersion(int version) implements Request<Done> {}
+
     /** Asks a node how it is, and to ask these others. */
     @Tag(166)
     public record Survey(List<Integer> others) implements Request<Reports> {}
@@ -77,6 +81,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
+     * @param version the newest cluster version that it speaks
      * @param writtenPartitions how many partitions of its replicas have ever had a change
      */
     public record Report(
@@ -93,6 +98,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<Integer> unreached,
             List<Integer> lostTables,
             Losses losses,
+            int version,
             long writtenPartitions) {}
 
     /**

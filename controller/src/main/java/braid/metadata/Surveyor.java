@@ -158,6 +158,7 @@ public final class Surveyor {
                         .distinct()
                         .toList(),
                 losses.get(),
+                context.peers().links().hello().version(),
                 shards.all().stream()
                         .mapToLong(shard -> shard.logs().writtenPartitions())
                         .sum());
