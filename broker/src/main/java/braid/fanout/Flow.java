@@ -144,11 +144,9 @@ final class Flow implements PageSource.Sink {
         return !hasSubscribers() && flows.now() - leftAt >= KEEP_SLOW_MICROS;
     }
 
-    /** Returns whether it has nothing to drop, to release or to join until a page or another flow comes. */
+    /** Returns whether it has nothing to drop, to release or to join until a page comes to a flow of its topic. */
     boolean isAtRest() {
-        return hasSubscribers()
-                && sharedRead.flows.size() == 1
-                && withheld == 0
+        return hasSubscribers() && !isTrailing() && withheld == 0
                 && !ring.start().isBefore(ring.head());
     }
 

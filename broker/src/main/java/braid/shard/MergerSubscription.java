@@ -1,6 +1,5 @@
 package braid.shard;
 
-import java.util.concurrent.atomic.LongAdder;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
@@ -21,6 +20,7 @@ import braid.shard.ShardProtocol.OpenWatch;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,8 @@ final class MergerSubscription extends OutgoingSubscription {
 
     private final Shard shard;
     private final Loop loop;
-    private final HistoryPace pace; private final LongAdder visits;
+    private final HistoryPace pace;
+    private final LongAdder visits;
     private final OpenWatch request;
     private final KeyFilter filter;
     private @Nullable Registration registration;
@@ -69,7 +70,8 @@ final class MergerSubscription extends OutgoingSubscription {
         super(link, request.id(), request.credit());
         this.shard = shard;
         this.loop = loop;
-        this.pace = pace; this.visits = visits;
+        this.pace = pace;
+        this.visits = visits;
         this.request = request;
         this.filter = new KeyFilter(request.prefixes());
         this.position = request.after();
@@ -100,7 +102,8 @@ final class MergerSubscription extends OutgoingSubscription {
     }
 
     @Override
-    protected void pump() { visits.increment();
+    protected void pump() {
+        visits.increment();
         if (request.recoveries() < shard.watches().recoveries()) {
             // Its readers may have seen lost changes of any shard, and their cursors have not been checked for that.
             end(new BraidException(ErrorCode.UNAVAILABLE, "The stream's node has not heard of a forced recovery yet."));
@@ -127,7 +130,8 @@ final class MergerSubscription extends OutgoingSubscription {
         }
     }
 
-    void heartbeat() { visits.increment();
+    void heartbeat() {
+        visits.increment();
         if (!ready && !reading && canSend() && limit() > position.completeStamp()) {
             report(limit(), List.of(), 0);
         }

@@ -34,7 +34,7 @@ final class MergerSubscriptions {
     private final Set<MergerSubscription> due = new LinkedHashSet<>();
 
     private long registerChanges;
-    
+
     private int recoveriesAtLastPump;
     private Loop.@Nullable Timer grace;
     private long noteVersion = Stamps.NONE;
@@ -85,8 +85,6 @@ final class MergerSubscriptions {
     long registerChanges() {
         return registerChanges;
     }
-
-    
 
     void pumpAfterNextEntry(MergerSubscription watch) {
         if (watch.isOpen()) {

@@ -1,6 +1,5 @@
 package braid.shard;
 
-import java.util.concurrent.atomic.LongAdder;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -46,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,8 @@ public final class Shards {
     final WriterRoom writerRoom = new WriterRoom(this);
 
     private final OutgoingSubscriptions outgoingSubscriptions;
-    private final HistoryPace historyPace; private final LongAdder watchVisits = new LongAdder();
+    private final HistoryPace historyPace;
+    private final LongAdder watchVisits = new LongAdder();
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
@@ -172,10 +173,7 @@ public final class Shards {
                         () -> all().stream()
                                 .mapToInt(shard -> shard.watches().size())
                                 .sum());
-        context.counters()
-                .add(
-                        "watch_visits_total",
-                        watchVisits::sum);
+        context.counters().add("watch_visits_total", watchVisits::sum);
         listen(context.dispatcher());
     }
 
@@ -430,7 +428,8 @@ public final class Shards {
             link.send(new Ended(request.id(), Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why))));
             return;
         }
-        MergerSubscription watch = new MergerSubscription(shard, context.loop(), historyPace, watchVisits, link, request);
+        MergerSubscription watch =
+                new MergerSubscription(shard, context.loop(), historyPace, watchVisits, link, request);
         outgoingSubscriptions.open(watch);
         watch.start();
     }
