@@ -146,7 +146,9 @@ final class Flow implements PageSource.Sink {
 
     /** Returns whether it has nothing to drop, to release or to join until a page comes to a flow of its topic. */
     boolean isAtRest() {
-        return hasSubscribers() && !isTrailing() && withheld == 0
+        return hasSubscribers()
+                && !isTrailing()
+                && withheld == 0
                 && !ring.start().isBefore(ring.head());
     }
 

@@ -128,7 +128,8 @@ final class Flows {
         }
     }
 
-    void onPage(Flow flow, Page page) { flow.sharedRead.flows.forEach(this::activate);
+    void onPage(Flow flow, Page page) {
+        flow.sharedRead.flows.forEach(this::activate);
         boolean trails = flow.isTrailing();
         if (trails) {
             flow.sharedRead.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
@@ -276,7 +277,8 @@ final class Flows {
                 new Flow(this, first.topic, sharedRead, from, sink -> sources.create(feed, first.topic, from, sink));
         all.add(flow);
         topicsWithFlows += sharedRead.flows.isEmpty() ? 1 : 0;
-        sharedRead.flows.add(flow); activate(flow);
+        sharedRead.flows.add(flow);
+        activate(flow);
         if (flow.isTrailing()) {
             trailing.add(flow);
         }

@@ -75,7 +75,7 @@ class IdleTeamsTest {
         cluster.runFor(2_000);
 
         // A few began where the shards still end, so nothing shows yet that they are ahead.
-assertThat(sum("mergers")).isBetween(600L, 630L);
+        assertThat(sum("mergers")).isBetween(600L, 630L);
     }
 
     @Test
