@@ -199,6 +199,9 @@ public interface Catalog {
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
 
+    /** Returns how many partitions the tables have, with those of dropped tables. */
+    long partitions();
+
     /** Returns a count that rises whenever this copy learns that a feed may have been dropped. Any thread may ask. */
     long drops();
 

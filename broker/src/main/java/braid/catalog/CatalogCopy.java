@@ -289,7 +289,7 @@ public final class CatalogCopy implements Catalog {
         return tables;
     }
 
-    /** Returns how many partitions the tables have, with those of dropped tables. */
+    @Override
     public long partitions() {
         return tables.partitions() + droppedTables().partitions();
     }
@@ -451,6 +451,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public Edition edition() {
         return new Edition(charter.epoch(), branch.number(), version);
+    }
+
+    /** Returns how many facts it has, with tombstones. */
+    public int size() {
+        return facts.size();
     }
 
     /** Returns the size of the keys and values. */

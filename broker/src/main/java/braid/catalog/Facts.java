@@ -82,6 +82,10 @@ final class Facts {
                 .toList();
     }
 
+    int size() {
+        return byKey.size();
+    }
+
     /** Returns the size of the keys and values. */
     long bytes() {
         return bytes;

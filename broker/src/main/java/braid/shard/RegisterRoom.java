@@ -15,7 +15,9 @@ public final class RegisterRoom {
         SHARED,
         QUOTA,
         /** Half as much again. */
-        RESERVE
+        RESERVE,
+        /** Nearly all that a checkpoint can hold, since the catalog's has nothing else. */
+        CATALOG
     }
 
     private enum Kind {
@@ -50,9 +52,10 @@ public final class RegisterRoom {
     }
 
     private static final long SHARED_BYTES = 6 << 20;
+    private static final long CATALOG_BYTES = 15 << 20;
 
     /** For a register's stamp and lengths. */
-    private static final int OVERHEAD_BYTES = 16;
+    public static final int OVERHEAD_BYTES = 16;
 
     private final Map<Kind, Long> bytes = new EnumMap<>(Kind.class);
     private long sharedBytes;
@@ -84,7 +87,9 @@ public final class RegisterRoom {
         }
         for (Map.Entry<Kind, Long> more : growth.bytes.entrySet()) {
             Kind kind = more.getKey();
-            long most = (kind.mebibytes << 20) * (limit == Limit.RESERVE ? 3 : 2) / 2;
+            long most = limit == Limit.CATALOG
+                    ? CATALOG_BYTES
+                    : (kind.mebibytes << 20) * (limit == Limit.RESERVE ? 3 : 2) / 2;
             if (more.getValue() > 0 && bytes.getOrDefault(kind, 0L) + more.getValue() > most) {
                 return full(kind);
             }

@@ -32,6 +32,7 @@ import braid.protocol.AdminProtocol.ListFeeds;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.DropNotes;
+import braid.shard.RegisterRoom;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.util.HashSet;
@@ -48,7 +49,7 @@ final class Definitions {
     private static final int MAX_PREFIX_PARTITIONS = 16_384;
 
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
-    private static final long MAX_CATALOG_BYTES = 4 << 20;
+    static final long MAX_CATALOG_BYTES = 12 << 20;
 
     private static final int NAME_HASHES = 1 << 14;
 
@@ -151,7 +152,9 @@ final class Definitions {
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             checkRoom(catalog, draft);
-            TableRoom.checkNew(catalog, feed.isTable() ? feed.tables().get(0).partitions() : 0, draft.bytes());
+            if (feed.isTable()) {
+                TableRoom.checkPartitions(catalog, feed.tables().get(0).partitions());
+            }
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
@@ -306,11 +309,16 @@ final class Definitions {
     }
 
     static void checkRoom(CatalogCopy catalog, Draft draft) {
-        if (catalog.bytes() + draft.bytes() > MAX_CATALOG_BYTES) {
+        if (storedBytes(catalog) + draft.bytes() > MAX_CATALOG_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The catalog would hold more than %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
                             .formatted(MAX_CATALOG_BYTES >> 20));
         }
+        TableRoom.checkCatalog(catalog, draft.bytes());
+    }
+
+    static long storedBytes(CatalogCopy catalog) {
+        return catalog.bytes() + (long) catalog.size() * RegisterRoom.OVERHEAD_BYTES;
     }
 }

@@ -104,7 +104,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             int version,
             NodeUsage usage,
             List<ShardLoad> loads,
- long writtenPartitions) {}
+            long writtenPartitions) {}
 
     /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
     @Tag(1640)

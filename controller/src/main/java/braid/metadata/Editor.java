@@ -22,6 +22,7 @@ import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.Ticket;
 import braid.shard.LogMarks;
+import braid.shard.RegisterRoom;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -342,7 +343,7 @@ public final class Editor {
                 return shard.close(Stamps.NONE).thenApply(stamp -> result);
             }
             lastInDoubt = true;
-            return shard.update(draft.puts()).thenApply(stamp -> {
+            return shard.update(draft.puts(), RegisterRoom.Limit.CATALOG).thenApply(stamp -> {
                 lastInDoubt = false;
                 return result;
             });

@@ -4,7 +4,6 @@ import braid.catalog.Catalog;
 import braid.catalog.RangeMove;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.model.ShardRange;
 import braid.model.Table;
 import braid.peer.NodeContext;
@@ -26,18 +25,14 @@ public final class PartitionRoom {
     private long wished;
     private long wishedUntil;
 
-    /** Those of all tables, or -1 until they are counted for the present catalog. */
-    private long counted = -1;
-
     public PartitionRoom(NodeContext context) {
         this.context = context;
         this.catalog = context.catalog();
-        catalog.onChange(() -> counted = -1);
     }
 
     /** Throws unless a table with so many partitions may be created now. After {@code BUSY}, the {@link Balancer} makes room. */
     public void require(int added) {
-        long partitions = added + count();
+        long partitions = added + catalog.partitions();
         if (partitions > MOST_OF_A_SHARD * catalog.foundingShards()) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
@@ -64,8 +59,10 @@ public final class PartitionRoom {
 
     /** Returns the most slots that a new shard may have. */
     long mostSlots() {
-        counted = counted < 0 ? count() : counted;
-        return MOST_OF_A_SUCCESSOR * slots() / Math.max(MOST_OF_A_SUCCESSOR / 2, Math.max(counted, wished()));
+
+        return MOST_OF_A_SUCCESSOR
+                * slots()
+                / Math.max(MOST_OF_A_SUCCESSOR / 2, Math.max(catalog.partitions(), wished()));
     }
 
     /** Returns the most slots that a shard has which takes changes, or is about to. */
@@ -87,13 +84,5 @@ public final class PartitionRoom {
 
     private long slots() {
         return catalog.foundingShards() * Table.SLOTS_PER_SHARD;
-    }
-
-    private long count() {
-        return catalog.droppedTables().partitions()
-                + catalog.feeds().stream()
-                        .filter(Feed::isTable)
-                        .mapToLong(feed -> feed.tables().get(0).partitions())
-                        .sum();
     }
 }

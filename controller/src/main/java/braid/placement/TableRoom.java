@@ -31,36 +31,42 @@ public final class TableRoom {
     private static final int PARTITION_BYTES = 100;
 
     /** A feed is held decoded, as facts, and on the catalog's own nodes as registers and in a checkpoint. */
-    private static final int BYTES_FOR_A_CATALOG_BYTE = 16;
+    private static final int BYTES_FOR_A_CATALOG_BYTE = 20;
 
     /** A node, and the part of all partitions that it holds. */
     private record Holder(int node, long heapBytes, double part) {
-        long partitionsThatFit(long catalogBytes) {
-            double free = (double) heapBytes / PART_OF_HEAP - catalogBytes * BYTES_FOR_A_CATALOG_BYTE;
+        long partitionsThatFit(CatalogCopy catalog) {
+            double free = (double) heapBytes / PART_OF_HEAP - catalog.bytes() * BYTES_FOR_A_CATALOG_BYTE;
             return (long) Math.floor(free / PARTITION_BYTES / part);
         }
     }
 
     private TableRoom() {}
 
-    /** Throws unless all nodes have room for so many more partitions and bytes of the catalog. */
-    public static void checkNew(CatalogCopy catalog, long addedPartitions, long addedBytes) {
-        long bytes = catalog.bytes() + addedBytes;
-        tightest(catalog, takers(catalog), bytes).ifPresent(holder -> {
-            long free = holder.partitionsThatFit(bytes) - catalog.partitions();
-            long freeBytes = holder.heapBytes / PART_OF_HEAP - bytes * BYTES_FOR_A_CATALOG_BYTE;
-            if (addedPartitions > 0 && free > 0 && addedPartitions > free) {
+    /** Throws unless all nodes have room for so many more partitions. */
+    public static void checkPartitions(CatalogCopy catalog, long added) {
+        tightest(catalog, takers(catalog)).ifPresent(holder -> {
+            long free = Math.max(0, holder.partitionsThatFit(catalog) - catalog.partitions());
+            if (added > free) {
                 throw new BraidException(
                         ErrorCode.TOO_LARGE,
                         "The heap of %d MiB on node %d has room for %d more partitions, not for %d. Take fewer, give the nodes a larger heap, or add nodes."
-                                .formatted(holder.heapBytes >> 20, holder.node, free, addedPartitions));
-            } else if (addedPartitions > 0 ? free <= 0 : freeBytes < 0) {
-                throw new BraidException(
-                        ErrorCode.TOO_LARGE,
-                        "The heap of %d MiB on node %d has no room for more tables or feeds. Give the nodes a larger heap."
-                                .formatted(holder.heapBytes >> 20, holder.node));
+                                .formatted(holder.heapBytes >> 20, holder.node, free, added));
             }
         });
+    }
+
+    /** Throws unless all nodes have room for so many more bytes of the catalog. */
+    public static void checkCatalog(CatalogCopy catalog, long addedBytes) {
+        for (Member member : takers(catalog)) {
+            long heap = member.card().heapBytes();
+            if (heap > 0 && (catalog.bytes() + addedBytes) * BYTES_FOR_A_CATALOG_BYTE > heap / PART_OF_HEAP) {
+                throw new BraidException(
+                        ErrorCode.TOO_LARGE,
+                        "The heap of %d MiB on node %d has no room for a larger catalog. Drop feeds that are not needed, or give the nodes a larger heap."
+                                .formatted(heap >> 20, member.node()));
+            }
+        }
     }
 
     /** Throws if the tables fit now, and would not once a node has left. */
@@ -99,12 +105,11 @@ public final class TableRoom {
     }
 
     private static Optional<Holder> overfilled(CatalogCopy catalog, List<Member> nodes) {
-        return tightest(catalog, nodes, catalog.bytes())
-                .filter(holder -> holder.partitionsThatFit(catalog.bytes()) < catalog.partitions());
+        return tightest(catalog, nodes).filter(holder -> holder.partitionsThatFit(catalog) < catalog.partitions());
     }
 
     /** A node that holds less than an even part of the partitions may yet be given that. */
-    private static Optional<Holder> tightest(CatalogCopy catalog, List<Member> nodes, long catalogBytes) {
+    private static Optional<Holder> tightest(CatalogCopy catalog, List<Member> nodes) {
         double allSlots = (double) catalog.foundingShards() * Table.SLOTS_PER_SHARD;
         Map<Integer, Double> held = new HashMap<>();
         for (Holding holding : catalog.holdings()) {
@@ -120,6 +125,6 @@ public final class TableRoom {
                         member.node(),
                         member.card().heapBytes(),
                         Math.max(even, held.getOrDefault(member.node(), 0.0))))
-                .min(Comparator.comparingLong(holder -> holder.partitionsThatFit(catalogBytes)));
+                .min(Comparator.comparingLong(holder -> holder.partitionsThatFit(catalog)));
     }
 }

@@ -10,6 +10,7 @@ import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.protocol.AdminProtocol.CreateTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,10 +43,31 @@ class DefinitionsTest {
         List<String> prefixes = IntStream.range(0, 180)
                 .mapToObj(i -> i + "/" + "x".repeat(16_000))
                 .toList();
-        cluster.await(admin.createFeed("first", List.of("stock"), prefixes, 1));
+        for (int i = 0; i < 4; i++) {
+            cluster.await(admin.createFeed("feed" + i, List.of("stock"), prefixes, 1));
+        }
 
-        assertRefused(admin.createFeed("second", List.of("stock"), prefixes, 1), ErrorCode.TOO_LARGE, "4 MiB");
+        assertRefused(admin.createFeed("last", List.of("stock"), prefixes, 1), ErrorCode.TOO_LARGE, "12 MiB");
         cluster.await(admin.createTable("small", 1));
+
+        cluster.kill(2);
+        cluster.wipe(2);
+        cluster.start(2);
+        cluster.awaitReady();
+        assertThat(cluster.copy(2).feeds()).hasSize(6);
+    }
+
+    @Test
+    void theMostTablesFitInTheCatalog() {
+        long before = Definitions.storedBytes(cluster.copy(0));
+        for (int i = 0; i < 100; i++) {
+            cluster.await(admin.createTable("customer_%05d".formatted(i), 1024));
+        }
+        cluster.runFor(100);
+
+        long longerIds = 12;
+        long each = (Definitions.storedBytes(cluster.copy(0)) - before) / 100 + longerIds;
+        assertThat(each * Limits.TABLES).isLessThan(Definitions.MAX_CATALOG_BYTES);
     }
 
     @Test

@@ -40,7 +40,7 @@ class TableRoomTest {
                 .toList();
 
         assertThat(cluster.refusal(cluster.admin.createFeed("large", List.of("stock"), prefixes, 1)))
-                .hasMessageContaining("no room for more tables or feeds");
+                .hasMessageContaining("no room for a larger catalog");
     }
 
     @Test
