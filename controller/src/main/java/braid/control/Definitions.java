@@ -73,7 +73,7 @@ final class Definitions {
         catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
         catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
         new TopicRules(context, catalog, editor).start();
-        new TableEditor(context, editor, this::remove).start();
+        new TableEditor(context, catalog, editor, this::remove).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
@@ -162,9 +162,10 @@ final class Definitions {
 
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
-        TableEditor.setRetention(draft, table, request.retention());
-        if (request.keepsLatest()) {
-            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0));
+        TableEditor.setPolicy(
+                draft, table, new Keeping(table.id(), false, 0, 0, 0, null), request.policy(), request.ticket());
+        if (request.keepsLatest() && request.policy().compaction() == null) {
+            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0, null));
         }
         return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }

@@ -99,6 +99,9 @@ public final class Simulation {
         ShortLivedTables shortLived = cluster.plan.policy().retentionBytes() == 0 && random.nextInt(3) == 0
                 ? new ShortLivedTables(cluster, log)
                 : null;
+        // Its model knows of no lost history.
+        CompactedTopic compacted =
+                cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
         Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
 
@@ -154,6 +157,10 @@ public final class Simulation {
             scatter(20, stormMicros, shortLived::writeSome);
             scatter(pick(1, 3, 6), stormMicros, shortLived::replaceDrafts);
         }
+        if (compacted != null) {
+            others.add(compacted);
+            scatter(20, stormMicros, compacted::writeSome);
+        }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -206,6 +213,9 @@ public final class Simulation {
         pinned.verify();
         if (shortLived != null) {
             shortLived.verify();
+        }
+        if (compacted != null) {
+            compacted.verify();
         }
         if (copies != null) {
             copies.verify();
