@@ -182,7 +182,10 @@ public final class Shards {
         return writeRate.bytesPerSecond();
     }
 
-    public Storage storage() {
+    /** Returns how many partitions of all the shards here have ever had a change. */
+public long writtenPartitions() { return byId.values().stream().mapToLong(shard -> shard.logs().writtenPartitions()).sum(); }
+
+public Storage storage() {
         return storage;
     }
 

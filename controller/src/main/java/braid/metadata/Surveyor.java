@@ -170,8 +170,6 @@ public final class Surveyor {
                                 shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
                         .map(shard -> shard.sampler().read(shard.id()))
                         .toList(),
-                shards.all().stream()
-                        .mapToLong(shard -> shard.logs().writtenPartitions())
-                        .sum());
+                shards.writtenPartitions());
     }
 }
