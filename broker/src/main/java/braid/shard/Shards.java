@@ -186,9 +186,13 @@ public final class Shards {
     }
 
     /** Returns how many partitions of all the shards here have ever had a change. */
-public long writtenPartitions() { return byId.values().stream().mapToLong(shard -> shard.logs().writtenPartitions()).sum(); }
+    public long writtenPartitions() {
+        return byId.values().stream()
+                .mapToLong(shard -> shard.logs().writtenPartitions())
+                .sum();
+    }
 
-public Storage storage() {
+    public Storage storage() {
         return storage;
     }
 
