@@ -92,6 +92,6 @@ final class Facts {
     }
 
     private static long sizeOf(Fact fact) {
-        return fact.key().length() + fact.value().length();
+        return (long) fact.key().length() + fact.value().length();
     }
 }

@@ -97,7 +97,7 @@ public final class TableRoom {
                                         report.writtenPartitions(),
                                         needed >> 20,
                                         heap >> 20,
-                                        (needed * PART_OF_HEAP >> 20) + 1));
+                                        ((needed * PART_OF_HEAP) >> 20) + 1));
     }
 
     private static List<Member> takers(CatalogCopy catalog) {

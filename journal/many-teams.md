@@ -1,0 +1,3 @@
+# Thousands of tables, feeds and groups
+
+The figures follow.
