@@ -116,7 +116,11 @@ final class SimNode {
                 !may
                         ? this::onFailure
                         : cause -> {
-                            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
+                            if (isTooOld(cause)) {
+                                if (machine == host) {
+                                    onFailure(cause);
+                                }
+                            } else if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
                                 world.fail(machine.name(), cause);
                             }
                         });
@@ -240,8 +244,8 @@ final class SimNode {
     }
 
     private void onFailure(Throwable cause) {
-        if (whenTooOld != null && Futures.isRefusal(cause, ErrorCode.UNSUPPORTED_VERSION)) {
-            whenTooOld.run();
+        if (isTooOld(cause)) {
+            requireNonNull(whenTooOld).run();
             return;
         }
         boolean wasRemoved = leaving && cause instanceof BraidException;
@@ -249,6 +253,10 @@ final class SimNode {
         if (!wasRemoved && !wasParted && !isInjected(cause)) {
             world.fail(host.name(), cause);
         }
+    }
+
+    private boolean isTooOld(Throwable cause) {
+        return whenTooOld != null && Futures.isRefusal(cause, ErrorCode.UNSUPPORTED_VERSION);
     }
 
     private static boolean isInjected(Throwable failure) {
