@@ -180,7 +180,7 @@ final class Registrar {
                 draft.put(AdoptedVersion.KIND, newest, new AdoptedVersion(newest));
             }
             draft.put(Holding.at(Catalog.SHARD, founders));
-            draft.put(new Member(Card.of(context.config()), Duty.SERVING, false));
+            draft.put(new Member(Card.of(context.config(), context.host()), Duty.SERVING, false));
         }
     }
 
