@@ -80,7 +80,8 @@ final class Skips {
     static List<Skip> notUndoneBy(KafkaGroup group, List<Skip> skips) {
         return skips.stream()
                 .filter(skip -> offsetOf(skip, group)
-                        .filter(offset -> offset.undoesSkips() && offset.offset() <= skippedBy(skip).offset())
+                        .filter(offset -> offset.undoesSkips()
+                                && offset.offset() <= skippedBy(skip).offset())
                         .isEmpty())
                 .toList();
     }

@@ -1,9 +1,5 @@
 package braid.topic;
 
-import braid.protocol.KafkaChecks.LastChange;
-import braid.protocol.KafkaChecks.FindChangedTables;
-import braid.protocol.KafkaChecks.ChangedTables;
-import braid.topic.TopicProtocol.ReadChangedTables;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -16,13 +12,17 @@ import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.peer.NodeContext;
+import braid.protocol.KafkaChecks.ChangedTables;
 import braid.protocol.KafkaChecks.Ends;
+import braid.protocol.KafkaChecks.FindChangedTables;
 import braid.protocol.KafkaChecks.FindEnds;
+import braid.protocol.KafkaChecks.LastChange;
 import braid.protocol.KafkaChecks.StreamEnd;
 import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.Shards;
+import braid.topic.TopicProtocol.ReadChangedTables;
 import braid.topic.TopicProtocol.ReadEnds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,11 +58,14 @@ final class ChangedEnds {
         AtomicLong highestGiven = new AtomicLong(Stamps.NONE);
         context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find, highestGiven));
         SearchPacer steps = new SearchPacer(context.loop(), context.catalog());
-        shards.serve(ReadEnds.class, (shard, read) -> confirm(shard, read.exact())
-                    .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
-                    .thenComposeAsync(
-                            feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read).count(),
-                            context.loop()));
+        shards.serve(
+                ReadEnds.class,
+                (shard, read) -> confirm(shard, read.exact())
+                        .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
+                        .thenComposeAsync(
+                                feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read)
+                                        .count(),
+                                context.loop()));
         context.dispatcher().serve(FindChangedTables.class, (link, find) -> findTables(context, find));
         shards.serve(
                 ReadChangedTables.class,

@@ -1,11 +1,11 @@
 package braid.topic;
 
-import braid.protocol.KafkaChecks.ChangedTables;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Partitioner;
 import braid.peer.ToShard;
+import braid.protocol.KafkaChecks.ChangedTables;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.Room;

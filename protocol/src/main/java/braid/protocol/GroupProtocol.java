@@ -785,7 +785,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset inFeed(long other) {
-            return new KafkaOffset(feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips);
         }
 
         public KafkaOffset undoingSkips() {

@@ -1,11 +1,11 @@
 package braid.protocol;
 
-import braid.model.TableStamps;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Partitioner;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -99,7 +99,8 @@ public final class KafkaChecks implements Vocabulary.Protocol {
 
     /** The stamps of those tables' last changes, a closed stamp from which to ask next, and the cluster's forced recoveries. */
     @Tag(1733)
-    public record ChangedTables(List<LastChange> changed, long stamp, TableStamps trims, int recoveries) implements Message {}
+    public record ChangedTables(List<LastChange> changed, long stamp, TableStamps trims, int recoveries)
+            implements Message {}
 
     public record LastChange(int table, long stamp) {}
 

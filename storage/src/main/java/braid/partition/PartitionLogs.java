@@ -1,6 +1,5 @@
 package braid.partition;
 
-import java.util.SortedMap;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 

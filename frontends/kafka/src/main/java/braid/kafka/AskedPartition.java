@@ -96,7 +96,9 @@ final class AskedPartition {
 
     /** Returns whether its shards have confirmed, for the waiting fetch, that it had no news. */
     boolean isVouchedFor() {
-        return isQuiet() ? watches.values().stream().allMatch(session::isConfirmedBy) : vouchedForIn == session.request();
+        return isQuiet()
+                ? watches.values().stream().allMatch(session::isConfirmedBy)
+                : vouchedForIn == session.request();
     }
 
     void wake() {

@@ -92,8 +92,7 @@ final class BatchCache {
         Map<Integer, ShardEnds> byShard =
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
         return feed.partitionsOf(partition.stream, feed.layouts().get(0), map.now()).keySet().stream()
-                .map(shard ->
-                        byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed, shard, recoveries)))
+                .map(shard -> byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed, shard, recoveries)))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import braid.protocol.ReadProtocol.Describe;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -13,6 +12,7 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.protocol.ReadProtocol.Describe;
 import braid.server.FrontendContext.Delivery;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -44,8 +44,9 @@ final class EndChecks {
 
     /** Sees to it that each shard has been asked since a moment. Completes once all have answered or refused. */
     CompletableFuture<Void> askSince(long micros, boolean exact) {
-        List<CompletableFuture<Void>> questions =
-                shards().stream().map(shard -> shard.questions.askSince(micros, exact)).toList();
+        List<CompletableFuture<Void>> questions = shards().stream()
+                .map(shard -> shard.questions.askSince(micros, exact))
+                .toList();
         if (!questions.equals(awaited)) {
             awaited = questions;
             allEnded = CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new))
@@ -62,7 +63,10 @@ final class EndChecks {
 
     /** The sum of the counts is not enough for that: a shard that is behind can still put records before those of another. */
     private CompletableFuture<Void> settle(long micros) {
-        long asOf = shards().stream().mapToLong(shard -> shard.questions.confirmedAsOf()).min().orElse(Long.MAX_VALUE);
+        long asOf = shards().stream()
+                .mapToLong(shard -> shard.questions.confirmedAsOf())
+                .min()
+                .orElse(Long.MAX_VALUE);
         if (asOf < micros) {
             return CompletableFuture.completedFuture(null);
         }

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -74,7 +72,8 @@ final class Fetch {
         Item(AskedPartition asked) {
             this.name = asked.name;
             this.asked = asked;
-            this.answer = new PartitionData().setPartitionIndex(name.partition()).setRecords(chunks);
+            this.answer =
+                    new PartitionData().setPartitionIndex(name.partition()).setRecords(chunks);
         }
 
         boolean isOpening() {
@@ -258,7 +257,9 @@ final class Fetch {
                 attempt();
             });
         }
-        if (woken.isEmpty() && (!holdsForEnds || quietEnds.isDone()) && items.stream().noneMatch(this::isAwaited)) {
+        if (woken.isEmpty()
+                && (!holdsForEnds || quietEnds.isDone())
+                && items.stream().noneMatch(this::isAwaited)) {
             finish();
         }
     }
@@ -377,7 +378,8 @@ final class Fetch {
     private void refuse(Item item, BraidException why) {
         String topic = item.name.topic();
         call.connection().claims.forget(item.name);
-        call.complain("cannot read %s-%d: %s".formatted(call.caller().nameOf(topic), item.name.partition(), why.getMessage()));
+        call.complain("cannot read %s-%d: %s"
+                .formatted(call.caller().nameOf(topic), item.name.partition(), why.getMessage()));
         Errors error = KafkaErrors.ofFetching(why, call);
         item.answer.setErrorCode((TopicIds.idIn(topic) == null ? error : KafkaErrors.byId(error)).code());
     }

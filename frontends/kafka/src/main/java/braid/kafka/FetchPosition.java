@@ -122,8 +122,9 @@ final class FetchPosition {
     }
 
     private boolean isConfirmed() {
-        return isVouchedFor || (partition.endChecks.covers(neededAsOf, false)
-                && (isAtEnd() ? !lacksExactEnd() : partition.endChecks.isSettled(neededAsOf)));
+        return isVouchedFor
+                || (partition.endChecks.covers(neededAsOf, false)
+                        && (isAtEnd() ? !lacksExactEnd() : partition.endChecks.isSettled(neededAsOf)));
     }
 
     private boolean lacksExactEnd() {

@@ -56,7 +56,8 @@ final class ShardEnds {
     }
 
     void onTrims(TableStamps trims) {
-        trimmedThrough = feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
+        trimmedThrough =
+                feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
     }
 
     /** Returns whether the last question showed that no count will come, as after a recovery or the feed's drop. */

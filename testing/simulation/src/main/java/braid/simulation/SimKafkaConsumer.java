@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.FetchMetadata;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 import static java.util.Objects.requireNonNull;
@@ -34,8 +32,10 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +171,10 @@ final class SimKafkaConsumer {
         FetchRequestData request = pace.duplicate()
                 .setSessionId(sessionId)
                 .setSessionEpoch(wantsSession ? sessionEpoch : FetchMetadata.FINAL_EPOCH)
-                .setTopics(isIncremental && namedOffset == offset ? List.of() : List.of(topic.setPartitions(List.of(asked))));
+                .setTopics(
+                        isIncremental && namedOffset == offset
+                                ? List.of()
+                                : List.of(topic.setPartitions(List.of(asked))));
         namedOffset = offset;
         return client.call(address, request, version, FetchResponseData.class).thenAccept(reply -> {
             check(unlessRetriable(reply.errorCode()) == Errors.NONE, "A fetch was refused", this, reply);

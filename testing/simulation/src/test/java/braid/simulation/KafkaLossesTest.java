@@ -1,10 +1,5 @@
 package braid.simulation;
 
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
-import java.util.HashSet;
-import java.util.Set;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +13,9 @@ import braid.simulation.KafkaTeam.Client;
 import braid.simulation.check.KafkaGroupLog;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -27,6 +24,9 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -87,7 +87,8 @@ final class KafkaLossesTest extends Story {
         var topics = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(changes.name())));
         world.await(job.call(SimNode.kafkaAddressOf(late.id()), topics, 9, MetadataResponseData.class));
         network.intercept((from, to, envelope, wire) -> {
-            boolean isNews = Set.of("Delta", "Proclaim").contains(envelope.message().getClass().getSimpleName());
+            boolean isNews = Set.of("Delta", "Proclaim")
+                    .contains(envelope.message().getClass().getSimpleName());
             wire.accept(envelope, isNews && to.equals(late.name()) ? 400_000 : 0);
         });
         var step = world.await(cluster.operator.admin().previewRecovery(RECOVERED));
@@ -96,7 +97,8 @@ final class KafkaLossesTest extends Story {
 
         Set<Errors> answers = new HashSet<>();
         for (long until = world.nowMicros() + 5_000_000; world.nowMicros() < until; world.runFor(20_000)) {
-            var reply = world.await(job.call(SimNode.kafkaAddressOf(late.id()), commit, 8, OffsetCommitResponseData.class));
+            var reply =
+                    world.await(job.call(SimNode.kafkaAddressOf(late.id()), commit, 8, OffsetCommitResponseData.class));
             answers.add(Errors.forCode(reply.topics().get(0).partitions().get(0).errorCode()));
         }
         network.intercept(null);

@@ -2,8 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.protocol.ReadProtocol.Deliver;
 import braid.peer.ToShard;
+import braid.protocol.ReadProtocol.Deliver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

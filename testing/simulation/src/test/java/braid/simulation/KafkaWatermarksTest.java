@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.topic.TopicProtocol.ReadChangedTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -9,6 +8,7 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
+import braid.topic.TopicProtocol.ReadChangedTables;
 import braid.topic.TopicProtocol.ReadEnds;
 import braid.wire.Bytes;
 import java.time.Duration;
