@@ -7,9 +7,7 @@ import braid.host.HeapShare;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Worker;
-import braid.link.Futures;
 import braid.model.Dates;
-import braid.model.ErrorCode;
 import braid.readiness.Visits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,9 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What the histories of all a node's shards share: the disk, the workers, the caches and the counters. */

@@ -77,6 +77,8 @@ final class ReadWorkers {
         if (started.size() < size && started.stream().allMatch(worker -> worker.jobs() > 0)) {
             started.add(new WatchedWorker(host.loop(), host.worker("history-read-" + started.size())));
         }
-        return started.stream().min(Comparator.comparingInt(WatchedWorker::jobs)).orElseThrow();
+        return started.stream()
+                .min(Comparator.comparingInt(WatchedWorker::jobs))
+                .orElseThrow();
     }
 }

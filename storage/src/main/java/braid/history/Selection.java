@@ -5,7 +5,6 @@ import braid.history.WindowDirectory.Entry;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.model.RunIndex;
 import braid.readiness.Visits;
 import braid.wire.ByteReader;
@@ -13,7 +12,6 @@ import braid.wire.Bytes;
 import braid.wire.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
 
