@@ -29,6 +29,10 @@ public final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final long WARNINGS_APART_MICROS = 60_000_000;
     private static final long REDIAL_MICROS = 100_000;
+
+    /** Time for a narrow leader's other link to jam too, and for its followers to elect another. */
+    private static final long AFTER_A_JAM_MICROS = 300_000;
+
     private static final long UNUSED_MICROS = 20_000_000;
 
     private final Loop loop;
@@ -37,6 +41,7 @@ public final class Peers {
     private final int self;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final List<IntConsumer> lostListeners = new ArrayList<>();
+    private IntConsumer jamListener = node -> {};
 
     /** Disuse is counted in sweeps, since nobody can use a link while the process is paused. */
     private long sweptAt = Long.MIN_VALUE;
@@ -70,6 +75,7 @@ public final class Peers {
         this.self = self;
         loop.every(UNUSED_MICROS / 2, this::closeUnused);
         links.reviseReasons(this::outageIfForeign);
+        links.onJam(this::leave);
     }
 
     /** Returns a link to a node, or null if its address is unknown or an attempt has only just failed. */
@@ -154,6 +160,21 @@ public final class Peers {
     /** Calls back each time a link to a node breaks or comes into doubt. */
     public void onLost(IntConsumer listener) {
         lostListeners.add(listener);
+    }
+
+    /** Says who hears that the link to a node has jammed. */
+    public void onJam(IntConsumer listener) {
+        jamListener = listener;
+    }
+
+    /** The word that this node has left a jammed link would wait in its queue. The end of the other node's own link says it at once. */
+    private void leave(Link jammed) {
+        for (int node : nodesWhere(peer -> peer.link == jammed)) {
+            LOG.warn("The link to node {} has jammed", node);
+            links.closeAllWith(node);
+            requireNonNull(peers.get(node)).redialAt = loop.nowMicros() + AFTER_A_JAM_MICROS;
+            jamListener.accept(node);
+        }
     }
 
     private List<Integer> nodesWhere(Predicate<Peer> test) {

@@ -33,6 +33,9 @@ final class Nodes {
 
     private static final long SHUNNED_MICROS = 5_000_000;
 
+    /** Only a load shows whether a way that has jammed is still narrow, and that trial costs a wait. */
+    private static final long JAMMED_MICROS = 60_000_000;
+
     /** How long nodes that are silent may still turn out to be this cluster's, once another has been met. */
     private static final long FOREIGN_MICROS = 30_000_000;
 
@@ -42,6 +45,7 @@ final class Nodes {
 
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
+        long jammedUntil = Long.MIN_VALUE;
         boolean lost;
         boolean foreign;
 
@@ -138,6 +142,10 @@ final class Nodes {
     boolean isShunned(String address) {
         Contact contact = contact(address);
         return !contact.answers() && loop.nowMicros() < contact.shunnedUntil;
+    }
+
+    boolean hasJammedLately(String address) {
+        return loop.nowMicros() < contact(address).jammedUntil;
     }
 
     /** Returns whether a node was lost, however long ago, and has not been heard since. */
@@ -272,9 +280,19 @@ final class Nodes {
         if (links == null) {
             links = new Links(loop, network, dispatcher, this::hello);
             links.reviseReasons(this::revise);
+            links.onJam(this::leave);
             tidier = loop.every(UNUSED_MICROS / 2, this::closeUnused);
         }
         return links;
+    }
+
+    private void leave(Link jammed) {
+        if (count() > 1) {
+            contacts.values().stream()
+                    .filter(contact -> contact.link == jammed)
+                    .forEach(contact -> contact.jammedUntil = loop.nowMicros() + JAMMED_MICROS);
+            jammed.doubt("its answers are stuck in a queue");
+        }
     }
 
     /** Names the cluster that answered first, so that one made anew at the same address refuses this client. */

@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
 import braid.protocol.Deadlines;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
@@ -41,6 +42,10 @@ final class ProducerSession {
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
+
+    /** A change of leader takes so many tries. They wait for no more than the next tick. */
+    private static final int QUICK_RETRIES = 3;
+
     /** After so long a silence a session first asks whether the shard may have forgotten it, or been retired. */
     private static final long IDLE_MICROS = 300_000_000;
     /** The shard keeps the outcome of every batch in flight. */
@@ -53,6 +58,7 @@ final class ProducerSession {
         boolean sent;
         int copies;
         long sentAt;
+        int tenure;
 
         @Nullable
         Ack answer;
@@ -89,6 +95,7 @@ final class ProducerSession {
     private final Loop loop;
     private final Outcomes outcomes;
     private final WriteProgress progress;
+    private final LateProxies lateProxies;
     private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
     private final Runnable wantsToSend;
@@ -130,6 +137,8 @@ final class ProducerSession {
     /** How many proxies have been left since the last progress. */
     private int stalls;
 
+    private int retries;
+
     /** {@code doubtsShards} hears that the writer's shards may be out of date, with the one that has ended if any. */
     ProducerSession(
             ShardRange range,
@@ -137,6 +146,7 @@ final class ProducerSession {
             Route route,
             Outcomes outcomes,
             WriteProgress progress,
+            LateProxies lateProxies,
             OversizeQueue overdrafts,
             Runnable wantsToSend,
             IntConsumer doubtsShards) {
@@ -150,6 +160,7 @@ final class ProducerSession {
         this.route = route;
         this.outcomes = outcomes;
         this.progress = progress;
+        this.lateProxies = lateProxies;
         this.wantsToSend = wantsToSend;
     }
 
@@ -324,18 +335,23 @@ final class ProducerSession {
         for (InFlight each : inFlight) {
             if (each.number == ack.number() && each.sent && !each.isSaved()) {
                 each.answer = ack;
+                if (from == link) {
+                    lateProxies.onAnswered(from, each.sentAt);
+                }
             }
         }
         while (!inFlight.isEmpty() && inFlight.peek().answer != null) {
             Ack answer = inFlight.peek().answer;
             if (answer.failure() != null) {
+                boolean isNewLeader = answer.time() != null && answer.time().tenure() != inFlight.peek().tenure;
                 onRefused(answer.failure().toException(), answer.point());
+                window.onRefused(answer.failure().code(), isNewLeader);
                 return;
             }
             InFlight saved = inFlight.remove();
             reached = answer.point();
             onProgress();
-            window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
+            window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
             outcomes.save(saved.writes, answer);
         }
         if (!waiting.isEmpty() || (!inFlight.isEmpty() && !inFlight.getLast().sent)) {
@@ -345,7 +361,34 @@ final class ProducerSession {
 
     void onResend(Link from) {
         if (from == link && !isIdle() && !paused) {
-            startOver(MIN_PAUSE_MICROS);
+            startOver(pauseBeforeRetry(0));
+        }
+    }
+
+    /** Returns the link on which the batches in flight went. */
+    @Nullable
+    Link way() {
+        return link;
+    }
+
+    /** Returns whether a batch that went between two times is unanswered, and none is so large that its upload may take long. */
+    boolean waitsForSmallBatch(long after, long before) {
+        if (inFlight.isEmpty() || inFlight.element().sentAt >= before) {
+            return false;
+        }
+        return inFlight.stream().allMatch(each -> each.changes.length() <= UPLOAD_BYTES)
+                && inFlight.stream()
+                        .anyMatch(each -> each.sent && each.answer == null && each.sentAt > after && each.sentAt < before);
+    }
+
+    /** Goes on through the next proxy, at the same pace. */
+    void divertFrom(Link late) {
+        if (route.leadsTo(late) && !isGivenTime()) {
+            route.moveOn();
+            if (!paused) {
+                rewind();
+                wantsToSend.run();
+            }
         }
     }
 
@@ -491,6 +534,8 @@ final class ProducerSession {
         batch.sent = true;
         batch.copies++;
         batch.sentAt = now;
+        LeaderTime deadline = deadlines.next();
+        batch.tenure = deadline.tenure();
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
                 shard,
@@ -502,7 +547,7 @@ final class ProducerSession {
                 false,
                 Batch.ANY_RECOVERIES,
                 "",
-                deadlines.next(),
+                deadline,
                 batch.tableSum(),
                 reached,
                 Spans.of(batch.writes),
@@ -526,6 +571,7 @@ final class ProducerSession {
         waitingSince = savedAt;
         silentStalls = 0;
         stalls = 0;
+        retries = 0;
         route.onProgress();
     }
 
@@ -546,7 +592,7 @@ final class ProducerSession {
             if (why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES) {
                 leaveProxy();
             }
-            startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
+            startOver(pauseBeforeRetry(why.retryAfterMillis() * 1000L));
             return;
         }
         if (why.code() == ErrorCode.MOVED
@@ -573,6 +619,10 @@ final class ProducerSession {
         } else {
             abandon(why);
         }
+    }
+
+    private long pauseBeforeRetry(long askedMicros) {
+        return askedMicros <= MIN_PAUSE_MICROS && ++retries <= QUICK_RETRIES ? 0 : Math.max(MIN_PAUSE_MICROS, askedMicros);
     }
 
     /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. A named writer gets the same from a new shard. */
@@ -618,11 +668,22 @@ final class ProducerSession {
     }
 
     private void startOver(long pauseMicros) {
-        long current = ++attempt;
-        link = null;
-        opening = false;
+        rewind();
+        long current = attempt;
         paused = true;
         window.onSetback();
+        loop.schedule(pauseMicros, () -> {
+            if (current == attempt) {
+                paused = false;
+                wantsToSend.run();
+            }
+        });
+    }
+
+    private void rewind() {
+        attempt++;
+        link = null;
+        opening = false;
         overdrafts.repay(this);
         for (InFlight each : inFlight) {
             if (!each.isSaved()) {
@@ -630,11 +691,5 @@ final class ProducerSession {
                 each.answer = null;
             }
         }
-        loop.schedule(pauseMicros, () -> {
-            if (current == attempt) {
-                paused = false;
-                wantsToSend.run();
-            }
-        });
     }
 }

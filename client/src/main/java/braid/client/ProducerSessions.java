@@ -36,6 +36,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private final Nodes nodes;
     private final Outcomes outcomes;
     private final WriteProgress progress;
+    private final LateProxies lateProxies;
     private final OversizeQueue overdrafts;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
@@ -50,6 +51,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private final List<ProducerSession> busy = new ArrayList<>();
 
     private volatile OpenShards shards = OpenShards.NONE;
+    private boolean direct;
     private boolean watching;
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
@@ -64,15 +66,18 @@ final class ProducerSessions implements EndedSessions.Successors {
         this.outcomes = outcomes;
         this.overdrafts = new OversizeQueue(nodes.loop);
         this.progress = new WriteProgress(nodes.loop);
+        this.lateProxies = new LateProxies(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
         nodes.dispatcher.on(Resend.class, this::onResend);
         nodes.onWritable(wantsToSend);
         nodes.onLost((link, why) -> progress.onLost(link));
+        nodes.onLost((link, why) -> lateProxies.onLost(link));
         nodes.onLost((link, why) -> all().forEach(session -> session.onLost(link, why)));
     }
 
-    void follow(List<WriteProtocol.Route> named) {
+    void follow(List<WriteProtocol.Route> named, boolean leadToLeaders) {
+        direct = leadToLeaders;
         if (named.equals(routes)) {
             return;
         }
@@ -208,6 +213,7 @@ final class ProducerSessions implements EndedSessions.Successors {
             bytesSent += batch.changes().length();
         };
         forgetIdle();
+        leaveLateProxy();
         for (int i = 0; i < busy.size(); i++) {
             ProducerSession session = busy.get(i);
             if (isHeldUp(session)) {
@@ -299,11 +305,18 @@ final class ProducerSessions implements EndedSessions.Successors {
             wantsToSend.run();
         }
         forgetIdle();
+        leaveLateProxy();
         for (ProducerSession session : busy) {
             session.watch();
             session.returnToPreferredProxy();
         }
         keepWatching();
+    }
+
+    private void leaveLateProxy() {
+        if (!direct) {
+            lateProxies.look(busy, byShard.values());
+        }
     }
 
     private void forgetIdle() {
@@ -329,6 +342,7 @@ final class ProducerSessions implements EndedSessions.Successors {
                     Route.preferring(nodes, proxiesOf(range.shard())),
                     outcomes,
                     progress,
+                    lateProxies,
                     overdrafts,
                     wantsToSend,
                     doubtsShards);

@@ -82,6 +82,19 @@ final class Route {
         return (pinned ? preferred.size() : nodes.count()) > 1;
     }
 
+    boolean leadsTo(Link link) {
+        return link.isDialledAt(address);
+    }
+
+    /** Returns whether the node answers to which a move would lead. If not, dials it. */
+    boolean probeNext() {
+        return others().stream()
+                .filter(next -> !nodes.isShunned(next))
+                .findFirst()
+                .filter(nodes::probe)
+                .isPresent();
+    }
+
     void onProgress() {
         failures = 0;
     }
@@ -116,7 +129,7 @@ final class Route {
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */
     boolean tryReturn() {
         String first = firstChoice();
-        if (address.equals(first) || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS || !nodes.probe(first)) {
+        if (address.equals(first) || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS || nodes.hasJammedLately(first) || !nodes.probe(first)) {
             return false;
         }
         address = first;

@@ -1,11 +1,15 @@
 package braid.client;
 
 import braid.link.DelayWindow;
+import braid.model.ErrorCode;
 import braid.model.Limits;
 
 /**
  * How much a session may have on its way to a shard. So a backlog waits in its writer, where it costs nothing, and is
  * not refused by a shard and sent again.
+ *
+ * <p>Slow answers shrink the window, but a writer that has kept its pace did not cause them. So it may keep its <em>usual</em> rate,
+ * that of the times when it had no backlog, through a pause or a delay. A flood has no such rate.
  */
 final class SendWindow {
     static final int MIN_BATCH_BYTES = 8 << 10;
@@ -16,26 +20,58 @@ final class SendWindow {
     /** An answer is slow if it takes this much longer than twice the quickest. */
     private static final long SLACK_MICROS = 120_000;
 
+    /** A batch that takes much longer is past its deadline. */
+    private static final long COVERED_MICROS = 400_000;
+
+    /** The usual rate is learnt in about this time, and under a backlog it is forgotten in the other. */
+    private static final double MEMORY_MICROS = 1_000_000;
+
+    private static final double BACKLOG_MEMORY_MICROS = 10_000_000;
+
     private final DelayWindow window = new DelayWindow(MIN_BYTES, 2 * MIN_BYTES, MAX_BYTES, 1);
+    private double usualBytesPerMicro;
+    private long savedAt;
+
+    /** After a setback the first batches are likely to be refused too, so few go until one is saved. */
+    private boolean probing;
 
     boolean hasRoom(int bytesSent) {
-        return bytesSent < window.bytes();
+        return bytesSent < bytes();
     }
 
     boolean fits(int batchBytes) {
-        return batchBytes <= window.bytes();
+        return batchBytes <= bytes();
     }
 
     /** Returns the size up to which a batch may be filled. It takes one change of any size. */
     int batchBytes() {
-        return Math.min(Limits.BATCH_BYTES, window.bytes() / 2);
+        return Math.min(Limits.BATCH_BYTES, bytes() / 2);
     }
 
-    void onSaved(int batchBytes, long roundTripMicros, boolean wasFull) {
-        window.onAnswered(batchBytes, roundTripMicros, SLACK_MICROS, wasFull);
+    void onSaved(int batchBytes, long sentAt, long now, boolean wasFull) {
+        window.onAnswered(batchBytes, now - sentAt, SLACK_MICROS, wasFull);
+        usualBytesPerMicro *= Math.max(0, 1 - Math.abs(now - savedAt) / (wasFull ? BACKLOG_MEMORY_MICROS : MEMORY_MICROS));
+        usualBytesPerMicro += wasFull ? 0 : batchBytes / MEMORY_MICROS;
+        savedAt = now;
+        probing = false;
     }
 
     void onSetback() {
         window.reset();
+        probing = true;
+    }
+
+    /** Follows the setback. A new leader refuses the first batch only to tell its time, and any other that finds one late has too much. */
+    void onRefused(ErrorCode why, boolean byNewLeader) {
+        if (why == ErrorCode.TIMED_OUT && byNewLeader) {
+            probing = false;
+        } else if (why == ErrorCode.TIMED_OUT || why == ErrorCode.OVERLOADED) {
+            usualBytesPerMicro /= 2;
+        }
+    }
+
+    private int bytes() {
+        int usual = (int) Math.min(MAX_BYTES, usualBytesPerMicro * COVERED_MICROS);
+        return probing ? window.bytes() : Math.max(window.bytes(), usual);
     }
 }

@@ -317,7 +317,7 @@ public final class Writer {
     }
 
     private Time follow(Routes routes) {
-        sessions.follow(routes.routes());
+        sessions.follow(routes.routes(), routes.direct());
         long version = routes.shards().isEmpty() ? 0 : new ShardMap(routes.shards()).version();
         if (version > shardsVersion) {
             shardsVersion = version;

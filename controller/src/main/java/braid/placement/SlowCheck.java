@@ -11,6 +11,7 @@ import braid.metadata.ControlProtocol.MarkSlow;
 import braid.metadata.ControlProtocol.ReadDelays;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
+import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.shard.Shards;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -54,6 +56,10 @@ public final class SlowCheck {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Set<Integer>> replicaSets = new LinkedHashSet<>();
     private final Set<Integer> asking = new HashSet<>();
+
+    /** By node, the look in which the link to it has lately jammed. */
+    private final Map<Integer, Long> jams = new TreeMap<>();
+
     private Map<Integer, Long> suspectedSince = new HashMap<>();
     private long looks;
     private boolean marking;
@@ -76,6 +82,10 @@ public final class SlowCheck {
         shards.serve(MarkSlow.class, (shard, mark) -> editor.edit(draft -> record(draft, mark)));
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
+        context.peers().onJam(node -> {
+            jams.put(node, looks);
+            markIfJammed();
+        });
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }
 
@@ -100,7 +110,20 @@ public final class SlowCheck {
             neighbours.forEach(this::ask);
         }
         judgeAll();
+        jams.values().removeIf(look -> looks - look > LOOKS_BETWEEN_QUESTIONS);
+        markIfJammed();
         followOwnMark();
+    }
+
+    /**
+     * Links to two nodes that jam together have this end in common. They have cost this node its work, so comparing would now find it well,
+     * and bring that work back. If the work has come from a slow neighbour, the load is to blame.
+     */
+    private void markIfJammed() {
+        if (jams.size() > 1 && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
+            mark(new MarkSlow(
+                    context.self(), "Its links to %s jammed together.".formatted(Words.nodes(List.copyOf(jams.keySet())))));
+        }
     }
 
     private void ask(int node) {

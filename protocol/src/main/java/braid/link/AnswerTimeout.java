@@ -22,6 +22,9 @@ final class AnswerTimeout {
 
     private static final int GREETING_ROUND_TRIPS = 3;
 
+    /** An echo that takes this long, beyond the link's distance, is stuck in a queue. */
+    private static final int LEAST_JAM_SWEEPS = 4;
+
     /** A wait is this many times the delay that it must allow for. */
     private static final int MARGIN = 2;
 
@@ -74,6 +77,11 @@ final class AnswerTimeout {
 
     int sweepsForEcho(Peak echoes) {
         return sweepsFor(Math.max(echoes.micros, lateness.micros), LEAST_SWEEPS);
+    }
+
+    /** Recent echoes have no say, or a queue that grows steadily would never count. */
+    int sweepsForJam(long quickestEchoMicros) {
+        return sweepsFor(lateness.micros, LEAST_JAM_SWEEPS) + (int) (MARGIN * quickestEchoMicros / SWEEP_MICROS);
     }
 
     int sweepsForGreeting() {

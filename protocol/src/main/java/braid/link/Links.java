@@ -33,6 +33,7 @@ public final class Links {
     BiPredicate<Link, Message> isUnwanted = (link, message) -> false;
     Supplier<@Nullable Message> preface = () -> null;
     final AnswerTimeout patience = new AnswerTimeout();
+    final Jams jams = new Jams();
     private final Network network;
     private Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
@@ -112,6 +113,11 @@ public final class Links {
         preface = latest;
     }
 
+    /** Says who hears when a dialled link that has been busy and prompt suddenly {@linkplain Jams jams}. It should go elsewhere. */
+    public void onJam(Consumer<Link> listener) {
+        jams.listener = listener;
+    }
+
     /** Judges every link's greeting anew, since this side knows more than it did. */
     public void review() {
         List.copyOf(open).forEach(Link::review);
@@ -120,6 +126,11 @@ public final class Links {
     /** Returns whether data is pouring in on a link that a node has dialled, so that what it has sent since must queue. */
     public boolean receivesBulkFrom(int node) {
         return open.stream().anyMatch(link -> link.receivesBulk() && link.node() == node && !link.isDialled());
+    }
+
+    /** Closes the links to a node, whichever side has dialled them. */
+    public void closeAllWith(int node) {
+        open.stream().filter(link -> link.node() == node).toList().forEach(Link::close);
     }
 
     public int count() {
@@ -178,6 +189,7 @@ public final class Links {
     private void sweep() {
         long now = loop.nowMicros();
         patience.onSweep(now - sweptAt);
+        jams.onSweep(patience.lateMicros());
         sweptAt = now;
         List<Link> all = List.copyOf(open);
         all.forEach(Link::sweep);

@@ -12,13 +12,19 @@ import braid.wire.Message;
  * overdue. A doubted link stays open, so a wrong doubt ends with the echo, whose delay then makes the next wait longer.
  *
  * <p>An echo may queue behind megabytes in either direction. So only time counts in which nothing arrived here, or in
- * which, by its own pings, nothing arrived at the other end.
+ * which, by its own pings, nothing arrived at the other end. If it is stuck in such a queue, the link has {@linkplain Jams jammed}.
  */
 final class Prober implements Liveness {
     /** Between echoes while this end only listens, and while the link is idle. */
     private static final int LISTENING_SWEEPS = 18;
 
     private static final int IDLE_SWEEPS = 78;
+
+    /** A link that has worked in so many of the last 32 sweeps is in steady use. A burst on any other may just be large. */
+    private static final int STEADY_SWEEPS = 12;
+
+    /** The other end's signals come every two sweeps while it sends. */
+    private static final int SIGNAL_SWEEPS = ECHO_SWEEPS + 1;
 
     private final Link link;
     private final Links links;
@@ -41,6 +47,15 @@ final class Prober implements Liveness {
     private boolean workSinceAsked;
     private boolean doubted;
     private long slowestEcho;
+    private long quickestEcho = Long.MAX_VALUE;
+    private int sweepsHeardInARow;
+    private int sweepsSinceSignal;
+
+    /** What the other end's pings have said since the last request: that it hears nothing, or that it hears all but the request. */
+    private boolean unheard;
+
+    private boolean heardLate;
+    private boolean jammed;
 
     Prober(Link link, Links links) {
         this.link = link;
@@ -59,17 +74,25 @@ final class Prober implements Liveness {
 
     @Override
     public void onMessage(Message message) {
+        sweepsSinceSignal = message instanceof Signal ? 0 : sweepsSinceSignal;
         if (!(message instanceof Signal || message instanceof Hello)) {
             work |= 1;
             workSinceAsked = true;
         } else if (asking && message instanceof Ping ping) {
+            unheard = ping.silentSweeps() - ownSilence > 1;
+            heardLate = ping.silentSweeps() == 0 && sweepsSinceAsked >= ECHO_SWEEPS;
             judge(ping.silentSweeps() - ownSilence - 1, "it does not hear this side");
+            lookForJam();
+        } else if (message instanceof Ping ping && sweepsSinceSent - ping.silentSweeps() >= ECHO_SWEEPS) {
+            check(); // The ping has been long on its way.
         } else if (asking && message instanceof Hello) {
             onAnswered();
         } else if (asking && message instanceof EchoReply reply) {
             long micros = links.loop.nowMicros() - askedAt;
             roundTrips.observe(micros);
-            slowestEcho = Math.max(slowestEcho, micros - Math.min(reply.heldMicros(), AnswerTimeout.SWEEP_MICROS));
+            long travelled = Math.max(0, micros - Math.min(reply.heldMicros(), AnswerTimeout.SWEEP_MICROS));
+            slowestEcho = Math.max(slowestEcho, travelled);
+            quickestEcho = Math.min(quickestEcho, travelled);
             onAnswered();
         }
     }
@@ -79,6 +102,8 @@ final class Prober implements Liveness {
         boolean flowHasStopped = (work & 1) == 0 && Integer.bitCount(work & 0b1_1110) >= 2;
         work <<= 1;
         sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
+        sweepsHeardInARow = heard ? sweepsHeardInARow + 1 : 0;
+        sweepsSinceSignal++;
         sweepsSinceAsked++;
         sweepsSinceSent++;
         roundTrips.fade();
@@ -87,7 +112,9 @@ final class Prober implements Liveness {
             link.giveUp("no answer");
         } else if (asking) {
             judge(Math.min(sweepsSinceAsked, sweepsSinceHeard + 1), "no answer");
+            lookForJam();
         } else if ((flowHasStopped && sweepsSinceAsked >= ECHO_SWEEPS)
+                || Math.min(sweepsHeardInARow, sweepsSinceSignal) > SIGNAL_SWEEPS
                 || sweepsSinceHeard > PING_SWEEPS
                 || sweepsSinceAsked >= (workSinceAsked ? LISTENING_SWEEPS : IDLE_SWEEPS)) {
             check();
@@ -102,6 +129,9 @@ final class Prober implements Liveness {
             askedAt = links.loop.nowMicros();
             sweepsSinceAsked = 0;
             workSinceAsked = false;
+            unheard = false;
+            heardLate = false;
+            jammed = false;
             link.signal(new EchoRequest());
         }
     }
@@ -125,6 +155,21 @@ final class Prober implements Liveness {
         long slowest = Math.max(slowestEcho, soFar);
         slowestEcho = 0;
         return slowest;
+    }
+
+    private void lookForJam() {
+        if (quickestEcho != Long.MAX_VALUE
+                && link.isOpen()
+                && !unheard
+                && (heardLate || sweepsHeardInARow >= SIGNAL_SWEEPS)
+                && sweepsSinceAsked >= links.patience.sweepsForJam(quickestEcho)) {
+            links.jams.onTrouble();
+            if (!jammed && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS) {
+                jammed = true;
+                links.checkAll();
+                links.jams.listener.accept(link);
+            }
+        }
     }
 
     private void noteSending() {
@@ -153,6 +198,7 @@ final class Prober implements Liveness {
         } else if (sweepsOverdue >= patience && !doubted) {
             doubted = true;
             if (greeted) {
+                links.jams.onTrouble();
                 links.checkAll();
             }
             link.doubt(why);

@@ -40,6 +40,9 @@ final class Stopwatch {
     private final List<SimWriter> writers;
     private final Map<Write, Timed> timed = new HashMap<>();
     private final List<Write> unacknowledged = new ArrayList<>();
+    private List<String> fillers = List.of("value");
+    private int writesInAStep = 1;
+    private int written;
 
     Stopwatch(Story story, int writers, int teams) {
         this.story = story;
@@ -49,6 +52,12 @@ final class Stopwatch {
                 .toList();
         IntStream.range(0, teams).forEach(i -> new Team());
         write();
+    }
+
+    /** Has each writer send so many values in each step from now on, which end in these fillers in turn. */
+    void setLoad(int writes, List<String> valueFillers) {
+        writesInAStep = writes;
+        fillers = valueFillers;
     }
 
     /** Lets some time pass, and returns the longest wait in it. Writes that still wait count with their wait so far. */
@@ -73,10 +82,13 @@ final class Stopwatch {
         unacknowledged.stream().filter(Write::isAcknowledged).forEach(this::onStep);
         unacknowledged.removeIf(Write::isAcknowledged);
         for (SimWriter writer : writers) {
-            Write write =
-                    writer.write(story.orders, "key" + story.world.random().nextInt(), "value");
-            timed.put(write, new Timed(story.world.nowMicros(), 1 + teams));
-            unacknowledged.add(write);
+            for (int i = 0; i < writesInAStep; i++) {
+                String filler = fillers.get(written++ % fillers.size());
+                Write write =
+                        writer.write(story.orders, "key" + story.world.random().nextInt(), filler);
+                timed.put(write, new Timed(story.world.nowMicros(), 1 + teams));
+                unacknowledged.add(write);
+            }
         }
         story.world.schedule(WRITES_APART_MICROS, this::write);
     }
