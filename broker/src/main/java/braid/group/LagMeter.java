@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -235,10 +234,6 @@ final class LagMeter {
         Stretch cut = new Stretch(whole.view(), whole.layout(), Math.min(stamp, whole.end()));
         return new CountMatching(
                 part.shard(), part.partitions(), part.prefixes(), part.after(), part.earliestAt(), cut);
-    }
-
-    Set<Integer> shardsOf(Feed feed, int stream) {
-        return stretches.shardsOf(feed, stream, context.catalog().shardMap());
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
