@@ -33,7 +33,7 @@ nodes = json.loads(workload.read_text())['nodes']
 with tempfile.TemporaryDirectory() as folder, open(f'{folder}/output', 'w+') as output:
     sizing = ['--node-java', '-XX:ActiveProcessorCount=2'] if each else []
     bench = subprocess.Popen(
-        ['./braid', 'bench', workload, '--quiet', '--report', f'{folder}/report', *sizing, *sys.argv[3:]],
+        ['./braid', 'bench', workload, '--report', f'{folder}/report', *sizing, *sys.argv[3:]],
         stdout=output, stderr=output)
     while bench.poll() is None:
         time.sleep(0.5)
@@ -43,6 +43,7 @@ with tempfile.TemporaryDirectory() as folder, open(f'{folder}/output', 'w+') as 
                 pin_nodes(bench.pid, each)
         except (FileNotFoundError, ProcessLookupError):
             pass  # A process or a thread has just ended.
+    rates = re.findall(r' s +([\d,]+) writes/s', Path(output.name).read_text())
     if bench.returncode:
         print(Path(output.name).read_text()[-600:])
     report = json.loads(Path(f'{folder}/report').read_text())
@@ -51,6 +52,8 @@ team = report['teams']['live']
 counters = report['server_counters']
 print(sys.argv[1], 'ok' if report['ok'] else 'FAILED', 'wait', team['wait_ms'], 'cores', report['cores'])
 print(*(f'{name} {counters[name + "_total"]["measured_rise"]}' for name in ['elections', 'slow_spells', 'wrong_doubts']))
+print('generator: gc', report['generators']['gc_ms'], 'ms, late by', report['generators']['lateness_ms']['max'], 'ms')
+print('thousand writes a second:', *(round(int(rate.replace(',', '')) / 1000) for rate in rates[-len(team['wait_ms_by_second']):]))
 for second, writes in zip(team['wait_ms_by_second'], report['writes']['acknowledged_ms_by_second']):
     for event in report['events']:
         if int(event['at_s']) == second['second']:

@@ -16,6 +16,9 @@ final class Following {
     private static final int DOUBT_TICKS = 14;
     private static final int BEHIND_TICKS = 10;
 
+    /** With a stuck disk it is not about to catch up. */
+    private static final int BEHIND_TICKS_IF_STUCK = 1;
+
     private final ReplicaState self;
     private int leader = Raft.NO_LEADER;
     private boolean believed;
@@ -44,7 +47,9 @@ final class Following {
 
     /** A replica that is left behind, as with a stuck disk, must not look idle to its readers. */
     boolean isInTouch() {
-        return hasWorkingLeader() && !self.fetching && behindTicks < BEHIND_TICKS;
+        return hasWorkingLeader()
+                && !self.fetching
+                && behindTicks < (self.environment.isDiskStuck() ? BEHIND_TICKS_IF_STUCK : BEHIND_TICKS);
     }
 
     void loseLeader() {
