@@ -141,15 +141,6 @@ public final class LocalNodes implements Processes, AutoCloseable {
         }
     }
 
-    @Override
-    public void setPaused(int node, boolean paused) {
-        if (paused) {
-            cluster.pause(node);
-        } else {
-            cluster.resume(node);
-        }
-    }
-
     String address(int node) {
         return cluster.address(node);
     }

@@ -162,9 +162,7 @@ final class Events {
     }
 
     private void setPaused(List<Integer> nodes, boolean paused) {
-        nodes.stream()
-                .filter(node -> processes().pid(node).isPresent()) // Another event may have killed it meanwhile.
-                .forEach(node -> processes().setPaused(node, paused));
+        processes().setPaused(nodes, paused);
     }
 
     private Processes processes() {

@@ -99,24 +99,6 @@ final class Brokers implements Processes, AutoCloseable {
     }
 
     @Override
-    public void setPaused(int node, boolean paused) {
-        String signal = (paused ? "-STOP " : "-CONT ")
-                + requireNonNull(running.get(node)).pid();
-        try {
-            if (new ProcessBuilder("sh", "-c", "kill " + signal)
-                            .start()
-                            .onExit()
-                            .join()
-                            .exitValue()
-                    != 0) {
-                throw new IllegalStateException("Broker " + node + " did not get its signal.");
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    @Override
     public synchronized void close() {
         if (ended) {
             return;
