@@ -19,6 +19,7 @@ public final class GroupOptions {
     String workerName = "";
     Choice choice = Choice.AUTOMATIC;
     int sessionMillis = 10_000;
+    long pollTimeoutMicros = Long.MAX_VALUE;
     boolean manualProgress;
     long minEpoch;
     IntConsumer onLost = stream -> {};
@@ -104,6 +105,18 @@ public final class GroupOptions {
                         && timeout.compareTo(Duration.ofMillis(GroupProtocol.MAX_SESSION_MILLIS)) <= 0,
                 "The session timeout must be from 2 seconds to 1 hour.");
         sessionMillis = (int) timeout.toMillis();
+        return this;
+    }
+
+    /**
+     * Lets the worker fall silent, as if it had crashed, once it has not polled for so long. Its streams then go to others, and it rejoins
+     * with its next poll. By default there is no limit, since a worker that is only slow would apply its batch after newer changes.
+     */
+    public GroupOptions pollTimeout(Duration timeout) {
+        require(
+                timeout.compareTo(Duration.ofSeconds(1)) >= 0 && timeout.compareTo(Duration.ofDays(1)) <= 0,
+                "The poll timeout must be from 1 second to 1 day.");
+        pollTimeoutMicros = timeout.toMillis() * 1000;
         return this;
     }
 

@@ -92,6 +92,9 @@ public final class GroupWorker implements Source {
         if (left != null) {
             throw new BraidException(ErrorCode.CLOSED, "The worker has left its group.");
         }
+        if (membership.onPoll()) {
+            reportSoon();
+        }
         if (inHand != null && !options.manualProgress) {
             done(inHand.cursor());
         }

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}, {@link #obstacle()} and {@link #mayDeliver}. */
+/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}, {@link #onPoll()}, {@link #obstacle()} and {@link #mayDeliver}. */
 final class Membership {
     private record Commit(List<HeldStream> held, CompletableFuture<Void> result, long deadline) {}
 
@@ -55,6 +55,10 @@ final class Membership {
     private CompletableFuture<?> lossAcknowledged = CompletableFuture.completedFuture(null);
     private volatile long leaseEnd = Long.MIN_VALUE;
     private volatile int recoveries;
+    private volatile long polledAt;
+
+    /** Whether it has stopped asking, for want of a poll. */
+    private volatile boolean awaitsPoll;
 
     /** A restore makes the cluster forget its last grants, but not this worker. */
     private long highestEpoch;
@@ -67,11 +71,18 @@ final class Membership {
         this.holdings = holdings;
         this.route = nodes.route(options.reading.via);
         this.member = newMember();
+        this.polledAt = loop.nowMicros();
     }
 
     /** Returns whether the group cannot yet have given this worker's streams away for silence. */
     boolean hasLease() {
         return loop.nowMicros() < leaseEnd;
+    }
+
+    /** Notes a poll, and returns whether the conversation must be taken up again. */
+    boolean onPoll() {
+        polledAt = loop.nowMicros();
+        return awaitsPoll;
     }
 
     /** Returns why the coordinator cannot be reached just now, or null. */
@@ -163,6 +174,11 @@ final class Membership {
     private void sync() {
         syncIsDue = false;
         if (!joined || nodes.isClosed()) {
+            return;
+        }
+        awaitsPoll = !leaving && commits.isEmpty() && loop.nowMicros() - polledAt > options.pollTimeoutMicros;
+        if (awaitsPoll) {
+            intake.inbox.nudge(); // One that only waits for a batch polls now, long before its session ends.
             return;
         }
         boolean leaseRunsOut = leaseEnd < loop.nowMicros() + member.sessionMillis() * 1000L / 2;

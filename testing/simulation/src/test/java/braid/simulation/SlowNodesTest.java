@@ -106,7 +106,7 @@ final class SlowNodesTest extends Story {
     }
 
     /** The word to move waits behind their pages. */
-    @ExpectedToFail
+    @Test
     void readersOfLargeValuesLeaveARelayWhoseLinkIsNarrow() {
         start(new Plan(6, 12, Policy.DEFAULT, Tuning.DEFAULT), 1_200, 8);
         ShortcutsTest.keepReadersAtTheirRelays(network);
@@ -124,7 +124,7 @@ final class SlowNodesTest extends Story {
 
         heal(relay);
         pass(5);
-        assertThat(longest).as(ExpectedToFail.SYMPTOM).isLessThan(Duration.ofSeconds(3));
+        assertThat(longest).isLessThan(Duration.ofMillis(500));
     }
 
     private void flood(SimWriter heavy, String value) {

@@ -6,6 +6,7 @@ import braid.client.Batch;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,47 @@ final class SlowWorkerTest extends Story {
         work(slow, 5);
 
         assertThat(applied).containsExactly("paid", "shipped");
+    }
+
+    @Test
+    void aWorkerThatStopsPollingLosesItsStreamsAfterItsPollTimeoutAndRejoins() {
+        start(3, 2, 20, 1);
+        var options = GroupOptions.of("team", "changes").startingAt(Start.earliest()).pollTimeout(Duration.ofSeconds(30));
+        GroupWorker stuck = world.await(cluster.client(cluster.newHost("stuck")).joinAsync(options));
+        save("before");
+        await(() -> stuck.poll() != null);
+        GroupWorker spare = world.await(cluster.operator.joinAsync(options));
+        save("after");
+
+        work(spare, 29);
+        assertThat(applied).isEmpty();
+        work(spare, 21);
+        assertThat(applied).isNotEmpty();
+
+        world.await(spare.leave());
+        await(() -> stuck.poll() != null);
+    }
+
+    @Test
+    void aWorkerThatOnlyWaitsForABatchKeepsItsStreamsPastItsPollTimeout() {
+        start(3, 2, 20, 1);
+        List<Integer> lost = new ArrayList<>();
+        var options = GroupOptions.of("team", "changes")
+                .startingAt(Start.earliest())
+                .pollTimeout(Duration.ofSeconds(1))
+                .onLost(lost::add);
+        GroupWorker idle = world.await(cluster.operator.joinAsync(options));
+        idle.onReady(() -> {
+            for (Batch batch = idle.poll(); batch != null; batch = idle.poll()) {
+                apply(batch);
+            }
+        });
+        pass(60);
+        save("late");
+        pass(1);
+
+        assertThat(applied).hasSize(1);
+        assertThat(lost).isEmpty();
     }
 
     private void work(GroupWorker worker, int seconds) {
