@@ -1,5 +1,6 @@
 package braid.proxy;
 
+import braid.host.HeapShare;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -10,8 +11,11 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.wire.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,6 +29,9 @@ final class ForwardQueue {
     private static final int MESSAGE_BYTES = 2 << 20;
     private static final int SMALL_BATCH_BYTES = 32 << 10;
     private static final int RETRY_MILLIS = 50;
+
+    /** Any pause is followed by a burst. Batches wait for a full link for so long, and only then are they refused. */
+    private static final long HOLD_MICROS = 200_000;
 
     private final NodeContext context;
     private final IntUnaryOperator firstOfRun;
@@ -43,6 +50,11 @@ final class ForwardQueue {
     private final Int2IntCounterMap overdrawn = new Int2IntCounterMap(0);
 
     private final Int2ObjectHashMap<ForwardWindow> windows = new Int2ObjectHashMap<>();
+
+    /** By node, since when its link has been full. */
+    private final Map<Integer, Long> fullSince = new HashMap<>();
+
+    private long heldBytes;
 
     /**
      * Makes a way on.
@@ -75,6 +87,7 @@ final class ForwardQueue {
         return waiting.isEmpty();
     }
 
+    /** Sends what can go. Unless the queue is then empty, the caller must soon flush again. */
     void flush() {
         Map<Integer, List<Batch>> byNode = new TreeMap<>();
         waiting.forEachInt((first, batches) -> {
@@ -88,6 +101,8 @@ final class ForwardQueue {
             byNode.computeIfAbsent(node, key -> new ArrayList<>()).addAll(batches);
         });
         waiting.clear();
+        heldBytes = 0;
+        fullSince.keySet().retainAll(byNode.keySet());
         byNode.forEach(this::send);
     }
 
@@ -114,16 +129,30 @@ final class ForwardQueue {
     /** A full link still takes some small batches, so that one writer's large ones do not keep out everybody's. */
     private List<Batch> admitted(int node, Link link, ForwardWindow window, List<Batch> batches) {
         boolean writable = link.isWritable();
+        long now = context.loop().nowMicros();
+        long room = now - fullSince.getOrDefault(node, now) < HOLD_MICROS
+                ? HeapShare.HELD_WRITES.of(context.host())
+                : 0;
         List<Batch> kept = new ArrayList<>(batches.size());
+        Set<Long> heldSessions = new HashSet<>();
         for (Batch batch : batches) {
             int bytes = batch.changes().length();
             if (bytes <= SMALL_BATCH_BYTES
-                    ? writable || overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES
+                    ? writable || (!heldSessions.contains(batch.session()) && overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES)
                     : writable && (node == context.self() || window.admit(bytes))) {
                 kept.add(batch);
+            } else if (!writable && heldBytes + bytes <= room) {
+                heldBytes += bytes;
+                heldSessions.add(batch.session());
+                add(batch);
             } else {
                 refusals.accept(Ack.refusing(batch, slowToTake(node)));
             }
+        }
+        if (writable) {
+            fullSince.remove(node);
+        } else {
+            fullSince.putIfAbsent(node, now);
         }
         return kept;
     }

@@ -49,6 +49,8 @@ public final class Proxy {
     /** Most of the last tick's batches have arrived by then, and clocks that differ a little still give one stamp. */
     private static final int TO_LEADERS_AT_PERCENT = 5;
 
+    private static final long TRY_FULL_LINKS_MICROS = 2_000;
+
     private final NodeContext context;
     private final Router router;
     private final Shards shards;
@@ -68,6 +70,7 @@ public final class Proxy {
 
     private Consumer<Ack> ownAnswers = ack -> {};
     private long batchesForwarded;
+    private boolean isRetryDue;
 
     public Proxy(NodeContext context, Router router, Shards shards) {
         this.context = context;
@@ -224,11 +227,27 @@ public final class Proxy {
             timetable.setTick(context.tickMicros(), context.tickMicros() * TO_LEADERS_AT_PERCENT / 100);
             timetable.request();
         }
+        if (!toProxies.stream().allMatch(ForwardQueue::isEmpty)) {
+            forwardAgainSoon();
+        }
     }
 
     private void forwardToLeaders() {
         aroundCuts.flush();
         toLeaders.flush();
+        if (!toLeaders.isEmpty() || !aroundCuts.isEmpty()) {
+            forwardAgainSoon();
+        }
+    }
+
+    private void forwardAgainSoon() {
+        if (!isRetryDue) {
+            isRetryDue = true;
+            context.loop().schedule(TRY_FULL_LINKS_MICROS, () -> {
+                isRetryDue = false;
+                forward();
+            });
+        }
     }
 
     /** The founding shards stay for good. */

@@ -2,6 +2,7 @@ package braid.client;
 
 import braid.host.Loop;
 import braid.link.Link;
+import braid.link.LinkProtocol.ReadBeat;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,17 @@ final class LateProxies {
 
     private static final long SLACK_MICROS = 10_000;
 
+    private static final class Race {
+        final Link late;
+        final long began;
+        boolean isOvertaken;
+
+        Race(Link late, long began) {
+            this.late = late;
+            this.began = began;
+        }
+    }
+
     private final Loop loop;
 
     /** By link, when the newest batch was sent that has been answered. */
@@ -30,8 +42,7 @@ final class LateProxies {
 
     private double slowestMicros = LONGEST_MICROS;
     private long fadedAt;
-    private @Nullable Link suspect;
-    private long suspectedAt;
+    private @Nullable Race race;
 
     LateProxies(Loop loop) {
         this.loop = loop;
@@ -52,27 +63,38 @@ final class LateProxies {
         answeredThrough.remove(link);
     }
 
-    /**
-     * Dials the next proxy at the first sign, and goes there at a later look. By then a writer that had itself stalled has read its answers,
-     * and a proxy that has stalled with all the others has not been overtaken.
-     */
+    /** Asks the next proxy at the first sign, and goes there if that answers promptly and the first is still late a little later. */
     void look(List<ProducerSession> busy, Collection<ProducerSession> all) {
         long now = loop.nowMicros();
         long patience = (long) slowestMicros + SLACK_MICROS;
-        for (ProducerSession session : busy) {
+        for (int i = 0; i < busy.size() && patience < LONGEST_MICROS; i++) {
+            ProducerSession session = busy.get(i);
             Link way = session.way();
             if (way != null && session.waitsForSmallBatch(answeredThrough(way), now - patience)) {
-                suspectedAt = way == suspect ? suspectedAt : now;
-                suspect = way;
-                if (session.route.probeNext() && now - suspectedAt >= patience / 2) {
+                if (race == null || race.late != way) {
+                    race = startRace(way, session.route.nextLink(), patience);
+                } else if (race.isOvertaken && now - race.began >= patience / 2) {
                     observe(2 * patience); // If the next one is late too, neither is to blame.
                     all.forEach(each -> each.divertFrom(way));
-                    suspect = null;
+                    race = null;
                 }
                 return;
             }
         }
-        suspect = null;
+        race = null;
+    }
+
+    /** A slow answer shows that the next proxy has stalled too, or this writer. */
+    private Race startRace(Link late, @Nullable Link next, long patience) {
+        Race started = new Race(late, loop.nowMicros());
+        if (next != null) {
+            var unused = next.call(new ReadBeat()).thenRun(() -> {
+                long micros = loop.nowMicros() - started.began;
+                started.isOvertaken = micros <= patience;
+                observe(micros);
+            });
+        }
+        return started;
     }
 
     private long answeredThrough(Link link) {

@@ -122,9 +122,14 @@ final class Nodes {
         return connect(contact(address), address);
     }
 
+    /** Does the same for a node that is not in use. */
+    Link spareLink(String address) {
+        return connect(contact(address), address);
+    }
+
     /** Returns whether a node answers. If not, dials it for the next time. */
     boolean probe(String address) {
-        return connect(contact(address), address).answers();
+        return spareLink(address).answers();
     }
 
     boolean isDoubted(String address) {

@@ -8,7 +8,6 @@ import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
 import braid.protocol.Deadlines;
-import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
@@ -58,7 +57,7 @@ final class ProducerSession {
         boolean sent;
         int copies;
         long sentAt;
-        int tenure;
+        long firstSentAt;
 
         @Nullable
         Ack answer;
@@ -134,6 +133,10 @@ final class ProducerSession {
     private long savedAt;
     private long waitingSince;
     private int silentStalls;
+
+    /** How long the last saved batch took from its first copy. While all take long, so long a silence is no sign of a bad proxy. */
+    private long lastWaitMicros;
+
     /** How many proxies have been left since the last progress. */
     private int stalls;
 
@@ -169,6 +172,7 @@ final class ProducerSession {
             route.tryReturn();
             route.avoidLostNode();
             waitingSince = loop.nowMicros();
+            lastWaitMicros = waitingSince - savedAt > STALL_MICROS ? 0 : lastWaitMicros;
             if (waitingSince - savedAt > idleMicros()) {
                 stale = true;
             }
@@ -343,14 +347,14 @@ final class ProducerSession {
         while (!inFlight.isEmpty() && inFlight.peek().answer != null) {
             Ack answer = inFlight.peek().answer;
             if (answer.failure() != null) {
-                boolean isNewLeader = answer.time() != null && answer.time().tenure() != inFlight.peek().tenure;
                 onRefused(answer.failure().toException(), answer.point());
-                window.onRefused(answer.failure().code(), isNewLeader);
+                window.onRefused(answer.failure().code());
                 return;
             }
             InFlight saved = inFlight.remove();
             reached = answer.point();
             onProgress();
+            lastWaitMicros = savedAt - saved.firstSentAt;
             window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
             outcomes.save(saved.writes, answer);
         }
@@ -415,7 +419,7 @@ final class ProducerSession {
         if (isUploading(now)) {
             deadlines.onSlowWay(now - inFlight.element().sentAt);
         }
-        if (isIdle() || now - waitingSince <= STALL_MICROS << silentStalls || isGivenTime()) {
+        if (isIdle() || now - waitingSince <= stallMicros() || isGivenTime()) {
             return;
         }
         if (now - waitingSince > PATIENCE_MICROS || !progress.isMadeThrough(route.link())) {
@@ -424,6 +428,10 @@ final class ProducerSession {
             leaveProxy();
             startOver(0);
         }
+    }
+
+    private long stallMicros() {
+        return Math.max(STALL_MICROS << silentStalls, Math.min(2 * lastWaitMicros, STALL_MICROS << MAX_STALL_DOUBLINGS));
     }
 
     /** Returns whether much is still on its way to the proxy. */
@@ -534,8 +542,7 @@ final class ProducerSession {
         batch.sent = true;
         batch.copies++;
         batch.sentAt = now;
-        LeaderTime deadline = deadlines.next();
-        batch.tenure = deadline.tenure();
+        batch.firstSentAt = batch.copies == 1 ? now : batch.firstSentAt;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
                 shard,
@@ -547,7 +554,7 @@ final class ProducerSession {
                 false,
                 Batch.ANY_RECOVERIES,
                 "",
-                deadline,
+                deadlines.next(),
                 batch.tableSum(),
                 reached,
                 Spans.of(batch.writes),

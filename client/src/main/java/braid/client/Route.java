@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which node a session, a subscription or a call goes through: the first choice while it works, and else the next. */
 final class Route {
@@ -86,13 +87,14 @@ final class Route {
         return link.isDialledAt(address);
     }
 
-    /** Returns whether the node answers to which a move would lead. If not, dials it. */
-    boolean probeNext() {
+    /** Returns the link to the node to which a move would lead, or null if all others have just been lost. */
+    @Nullable
+    Link nextLink() {
         return others().stream()
                 .filter(next -> !nodes.isShunned(next))
                 .findFirst()
-                .filter(nodes::probe)
-                .isPresent();
+                .map(nodes::spareLink)
+                .orElse(null);
     }
 
     void onProgress() {

@@ -9,7 +9,7 @@ import braid.model.Limits;
  * not refused by a shard and sent again.
  *
  * <p>Slow answers shrink the window, but a writer that has kept its pace did not cause them. So it may keep its <em>usual</em> rate,
- * that of the times when it had no backlog, through a pause or a delay. A flood has no such rate.
+ * that of the times when it had no backlog and quick answers, through a pause or a delay. A flood has no such rate.
  */
 final class SendWindow {
     static final int MIN_BATCH_BYTES = 8 << 10;
@@ -20,8 +20,10 @@ final class SendWindow {
     /** An answer is slow if it takes this much longer than twice the quickest. */
     private static final long SLACK_MICROS = 120_000;
 
-    /** A batch that takes much longer is past its deadline. */
-    private static final long COVERED_MICROS = 400_000;
+    /** The window covers so long at the usual rate: the backlog of a failover, or the last round trip if that was longer. */
+    private static final long LEAST_COVERED_MICROS = 400_000;
+
+    private static final long MOST_COVERED_MICROS = 2_000_000;
 
     /** The usual rate is learnt in about this time, and under a backlog it is forgotten in the other. */
     private static final double MEMORY_MICROS = 1_000_000;
@@ -30,6 +32,7 @@ final class SendWindow {
 
     private final DelayWindow window = new DelayWindow(MIN_BYTES, 2 * MIN_BYTES, MAX_BYTES, 1);
     private double usualBytesPerMicro;
+    private long coveredMicros = LEAST_COVERED_MICROS;
     private long savedAt;
 
     /** After a setback the first batches are likely to be refused too, so few go until one is saved. */
@@ -50,8 +53,10 @@ final class SendWindow {
 
     void onSaved(int batchBytes, long sentAt, long now, boolean wasFull) {
         window.onAnswered(batchBytes, now - sentAt, SLACK_MICROS, wasFull);
-        usualBytesPerMicro *= Math.max(0, 1 - Math.abs(now - savedAt) / (wasFull ? BACKLOG_MEMORY_MICROS : MEMORY_MICROS));
-        usualBytesPerMicro += wasFull ? 0 : batchBytes / MEMORY_MICROS;
+        boolean isUsual = !wasFull && !window.isSlow(now - sentAt, SLACK_MICROS);
+        usualBytesPerMicro *= Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
+        usualBytesPerMicro += isUsual ? batchBytes / MEMORY_MICROS : 0;
+        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min(now - sentAt, MOST_COVERED_MICROS));
         savedAt = now;
         probing = false;
     }
@@ -61,17 +66,17 @@ final class SendWindow {
         probing = true;
     }
 
-    /** Follows the setback. A new leader refuses the first batch only to tell its time, and any other that finds one late has too much. */
-    void onRefused(ErrorCode why, boolean byNewLeader) {
-        if (why == ErrorCode.TIMED_OUT && byNewLeader) {
+    /** Follows the setback. Only the leader calls a batch late, and it then tells its time, so the next ones are likely to be saved. */
+    void onRefused(ErrorCode why) {
+        if (why == ErrorCode.TIMED_OUT) {
             probing = false;
-        } else if (why == ErrorCode.TIMED_OUT || why == ErrorCode.OVERLOADED) {
+        } else if (why == ErrorCode.OVERLOADED) {
             usualBytesPerMicro /= 2;
         }
     }
 
     private int bytes() {
-        int usual = (int) Math.min(MAX_BYTES, usualBytesPerMicro * COVERED_MICROS);
+        int usual = (int) Math.min(MAX_BYTES, usualBytesPerMicro * coveredMicros);
         return probing ? window.bytes() : Math.max(window.bytes(), usual);
     }
 }

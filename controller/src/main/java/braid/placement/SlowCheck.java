@@ -168,11 +168,16 @@ public final class SlowCheck {
                 suspectedSince.put(suspect.node(), since);
                 calmSince = suspect.node() == context.self() ? looks : calmSince;
                 // When all turn slow at once, the one with the newest figures seems alone in that.
-                if (Math.min(one.look, other.look) > since && !catalog.isAvoided(suspect.node())) {
+                if (Math.min(one.look, other.look) > since && !isStalling() && !catalog.isAvoided(suspect.node())) {
                     mark(new MarkSlow(suspect.node(), evidence));
                 }
             });
         }
+    }
+
+    /** When all nodes stall, the busiest has the longest queues, and so would whichever got its work. */
+    private boolean isStalling() {
+        return meter.ownStallMicros() > SlowVerdict.HARMLESS_MICROS;
     }
 
     private void followOwnMark() {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  */
 final class SlowVerdict {
     /** Delays below this are not worth a move, however fast the others are. */
-    private static final long HARMLESS_MICROS = 40_000;
+    static final long HARMLESS_MICROS = 40_000;
 
     private static final int TIMES_SLOWER = 4;
 

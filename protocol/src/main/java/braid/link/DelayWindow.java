@@ -38,11 +38,15 @@ public final class DelayWindow {
     public void onAnswered(int answeredBytes, long roundTripMicros, long slackMicros, boolean wasFull) {
         long forgotten = bytes == leastBytes ? (roundTripMicros - quickest) / MEMORY_ANSWERS : 0;
         quickest = Math.min(roundTripMicros, quickest + forgotten);
-        if (roundTripMicros > 2 * quickest + slackMicros) {
+        if (isSlow(roundTripMicros, slackMicros)) {
             bytes = Math.max(leastBytes, bytes - answeredBytes / 2);
         } else if (wasFull) {
             bytes = Math.min(mostBytes, bytes + answeredBytes / growthDivisor);
         }
+    }
+
+    public boolean isSlow(long roundTripMicros, long slackMicros) {
+        return roundTripMicros > 2 * quickest + slackMicros;
     }
 
     public void reset() {

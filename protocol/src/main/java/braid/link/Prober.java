@@ -51,10 +51,9 @@ final class Prober implements Liveness {
     private int sweepsHeardInARow;
     private int sweepsSinceSignal;
 
-    /** What the other end's pings have said since the last request: that it hears nothing, or that it hears all but the request. */
-    private boolean unheard;
+    /** Whether the other end has shown that it runs, and has not got the request, when that was due. */
+    private boolean missed;
 
-    private boolean heardLate;
     private boolean jammed;
 
     Prober(Link link, Links links) {
@@ -79,8 +78,7 @@ final class Prober implements Liveness {
             work |= 1;
             workSinceAsked = true;
         } else if (asking && message instanceof Ping ping) {
-            unheard = ping.silentSweeps() - ownSilence > 1;
-            heardLate = ping.silentSweeps() == 0 && sweepsSinceAsked >= ECHO_SWEEPS;
+            missed |= sweepsSinceAsked >= ECHO_SWEEPS;
             judge(ping.silentSweeps() - ownSilence - 1, "it does not hear this side");
             lookForJam();
         } else if (message instanceof Ping ping && sweepsSinceSent - ping.silentSweeps() >= ECHO_SWEEPS) {
@@ -129,8 +127,7 @@ final class Prober implements Liveness {
             askedAt = links.loop.nowMicros();
             sweepsSinceAsked = 0;
             workSinceAsked = false;
-            unheard = false;
-            heardLate = false;
+            missed = false;
             jammed = false;
             link.signal(new EchoRequest());
         }
@@ -160,8 +157,7 @@ final class Prober implements Liveness {
     private void lookForJam() {
         if (quickestEcho != Long.MAX_VALUE
                 && link.isOpen()
-                && !unheard
-                && (heardLate || sweepsHeardInARow >= SIGNAL_SWEEPS)
+                && (missed || sweepsHeardInARow >= SIGNAL_SWEEPS)
                 && sweepsSinceAsked >= links.patience.sweepsForJam(quickestEcho)) {
             links.jams.onTrouble();
             if (!jammed && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS) {

@@ -19,6 +19,9 @@ final class Responder implements Liveness {
     private int sweepsSinceWork = ECHO_SWEEPS;
     private int sweepsSinceSignal;
 
+    /** A bit for each recent sweep in which anything arrived, the present one lowest. */
+    private int input;
+
     Responder(Link link, Loop loop) {
         this.link = link;
         this.loop = loop;
@@ -48,14 +51,17 @@ final class Responder implements Liveness {
     @Override
     public void sweep(boolean heard) {
         sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
+        input = input << 1 | (heard ? 1 : 0);
         sweepsSinceSent++;
         sweepsSinceWork++;
         sweepsSinceSignal++;
         // While input comes with no request in it, one may be queued behind that input.
         boolean awaited = heard && sweepsSinceSent > ECHO_SWEEPS;
+        // A flow that stops may be stuck in its sender's queue, which cannot tell that from a pause here.
+        boolean stopped = (input & 0b11_1111) == 0b11_1000;
         if (sweepsSinceHeard > CLOSE_SWEEPS) {
             link.giveUp("no answer");
-        } else if (echoOwed || awaited || sweepsSinceSent >= PING_SWEEPS) {
+        } else if (echoOwed || awaited || stopped || sweepsSinceSent >= PING_SWEEPS) {
             signal();
         }
     }
