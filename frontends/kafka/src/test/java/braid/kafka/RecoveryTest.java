@@ -13,6 +13,7 @@ import braid.server.MovedFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,6 +26,8 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery gives the positions of lost changes to others. No offset may carry a consumer past those. */
 class RecoveryTest {
@@ -102,22 +105,23 @@ class RecoveryTest {
         }
     }
 
-    @Test
-    void everyGroupIsStoppedByARestoreUntilItIsResumed(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(strings = {"classic", "consumer"})
+    void everyGroupIsStoppedByARestoreUntilItIsResumed(String protocol, @TempDir Path folder) {
         try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
             cluster.createTable("orders", 1);
             cluster.write("orders", 0, 10);
-            try (var idle = memberOf(cluster, "idle")) {
+            try (var idle = memberOf(cluster, "idle", protocol)) {
                 assertThat(TestCluster.take(idle, 10)).hasSize(10);
             }
-            try (var busy = memberOf(cluster, "busy")) {
+            try (var busy = memberOf(cluster, "busy", protocol)) {
                 assertThat(TestCluster.take(busy, 10)).hasSize(10);
                 busy.commitSync();
                 restartAll(cluster, cluster.nodes::copyDisk);
                 cluster.write("orders", 10, 20);
                 assertThat(TestCluster.take(busy, 10)).hasSize(10);
             }
-            try (var lost = memberOf(cluster, "lost")) {
+            try (var lost = memberOf(cluster, "lost", protocol)) {
                 assertThat(TestCluster.take(lost, 20)).hasSize(20);
             }
             restore(cluster);
@@ -126,21 +130,24 @@ class RecoveryTest {
             }
 
             for (String group : List.of("idle", "busy", "lost")) {
-                try (var member = memberOf(cluster, group)) {
+                try (var member = memberOf(cluster, group, protocol)) {
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
                             .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
                             .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
                     cluster.braid.await(cluster.braid.groups().resume(group));
                     int unread = group.equals("lost") ? 11 : 1;
-                    assertThat(TestCluster.take(member, unread))
+                    assertThat(
+                                    protocol.equals("classic")
+                                            ? TestCluster.take(member, unread)
+                                            : takeAfterErrors(member, unread))
                             .map(ConsumerRecord::value)
                             .hasSize(unread)
                             .endsWith("later");
                 }
             }
             cluster.braid.await(cluster.braid.admin().acceptNewGroups(List.of("lost"), List.of()));
-            try (var member = memberOf(cluster, "new")) {
+            try (var member = memberOf(cluster, "new", protocol)) {
                 assertThat(TestCluster.take(member, 11)).hasSize(11);
             }
         }
@@ -162,6 +169,21 @@ class RecoveryTest {
         assertThat(further.positionOf(4)).isEqualTo(4);
         assertThatThrownBy(() -> further.positionOf(5)).isInstanceOf(BraidException.class);
         assertThatThrownBy(() -> further.positionOf(LEAST_JUMP + 10)).isInstanceOf(BraidException.class);
+    }
+
+    /** Under the consumer protocol, a poll also throws the errors of heartbeats that were refused before it. */
+    private static List<ConsumerRecord<String, String>> takeAfterErrors(
+            KafkaConsumer<String, String> member, int atLeast) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        TestCluster.await(atLeast + " records", () -> {
+            try {
+                member.poll(Duration.ofMillis(100)).forEach(records::add);
+            } catch (TopicAuthorizationException earlier) {
+                assertThat(records).isEmpty();
+            }
+            return records.size() >= atLeast;
+        });
+        return records;
     }
 
     private static void restore(TestCluster cluster) {
@@ -197,9 +219,10 @@ class RecoveryTest {
         cluster.braid.await(cluster.braid.admin().awaitReady());
     }
 
-    private static KafkaConsumer<String, String> memberOf(TestCluster cluster, String group) {
-        var consumer =
-                cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "session.timeout.ms", 10_000);
+    private static KafkaConsumer<String, String> memberOf(TestCluster cluster, String group, String protocol) {
+        var consumer = protocol.equals("classic")
+                ? cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "session.timeout.ms", 10_000)
+                : cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "group.protocol", protocol);
         consumer.subscribe(List.of("orders"));
         return consumer;
     }
