@@ -6,7 +6,7 @@ import braid.model.ClusterSettings;
 import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Partitioner;
-import braid.model.TableRetention;
+import braid.model.TopicPolicy;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -42,7 +42,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             boolean pinned,
             Partitioner partitioner,
             boolean unaligned,
-            TableRetention retention,
+            TopicPolicy policy,
             boolean keepsLatest)
             implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
@@ -55,7 +55,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
                     false,
                     Partitioner.AUTO,
                     false,
-                    TableRetention.DEFAULT,
+                    TopicPolicy.DEFAULT,
                     false);
         }
     }
