@@ -26,6 +26,9 @@ final class Prober implements Liveness {
     /** The other end's signals come every two sweeps while it sends. */
     private static final int SIGNAL_SWEEPS = ECHO_SWEEPS + 1;
 
+    /** A full link is not quickly filled further, so its echoes may be only this much later than its quickest. */
+    private static final long LATE_IF_FULL_MICROS = 75_000;
+
     private final Link link;
     private final Links links;
     private final AnswerTimeout.Peak roundTrips = new AnswerTimeout.Peak();
@@ -55,6 +58,10 @@ final class Prober implements Liveness {
     private boolean missed;
 
     private boolean jammed;
+    private boolean wasFull;
+
+    /** How many echoes in a row were late while the link was full. One may be a pause of the other end. */
+    private int lateAndFull;
 
     Prober(Link link, Links links) {
         this.link = link;
@@ -92,6 +99,12 @@ final class Prober implements Liveness {
             slowestEcho = Math.max(slowestEcho, travelled);
             quickestEcho = Math.min(quickestEcho, travelled);
             onAnswered();
+            lateAndFull = wasFull && travelled > 2 * quickestEcho + LATE_IF_FULL_MICROS ? lateAndFull + 1 : 0;
+            if (lateAndFull == 1) {
+                check();
+            } else if (lateAndFull > 1) {
+                onJammed();
+            }
         }
     }
 
@@ -101,6 +114,7 @@ final class Prober implements Liveness {
         work <<= 1;
         sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
         sweepsHeardInARow = heard ? sweepsHeardInARow + 1 : 0;
+        wasFull |= !link.isWritable();
         sweepsSinceSignal++;
         sweepsSinceAsked++;
         sweepsSinceSent++;
@@ -129,6 +143,7 @@ final class Prober implements Liveness {
             workSinceAsked = false;
             missed = false;
             jammed = false;
+            wasFull = false;
             link.signal(new EchoRequest());
         }
     }
@@ -156,15 +171,18 @@ final class Prober implements Liveness {
 
     private void lookForJam() {
         if (quickestEcho != Long.MAX_VALUE
-                && link.isOpen()
                 && (missed || sweepsHeardInARow >= SIGNAL_SWEEPS)
                 && sweepsSinceAsked >= links.patience.sweepsForJam(quickestEcho)) {
-            links.jams.onTrouble();
-            if (!jammed && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS) {
-                jammed = true;
-                links.checkAll();
-                links.jams.listener.accept(link);
-            }
+            onJammed();
+        }
+    }
+
+    private void onJammed() {
+        links.jams.onTrouble();
+        if (!jammed && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS) {
+            jammed = true;
+            links.checkAll();
+            links.jams.listener.accept(link);
         }
     }
 

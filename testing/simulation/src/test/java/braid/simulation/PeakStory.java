@@ -27,6 +27,8 @@ abstract class PeakStory extends Story {
         SLOW_DISK,
         NARROW_LINK,
         DELAYED,
+        /** So much that the links' buffers no longer cover a round trip. */
+        DELAYED_AND_FULL,
         ZONE_CUT_OFF,
         ALL_PAUSED,
         ALL_STUTTERING
@@ -83,6 +85,10 @@ abstract class PeakStory extends Story {
             case SLOW_DISK -> node.host.disk().setSyncTime(Duration.ofMillis(800));
             case NARROW_LINK -> network.hinder(node.name(), 0, NARROW_BYTES_PER_SECOND);
             case DELAYED -> network.delay(node.name(), Duration.ofMillis(50));
+            case DELAYED_AND_FULL -> {
+                network.setBufferBytes(64 << 10);
+                begin(Fault.DELAYED, node);
+            }
             case ZONE_CUT_OFF ->
                 cluster.nodes.stream()
                         .filter(other -> cluster.plan.zoneOf(other.id()).equals(cluster.plan.zoneOf(node.id())))
