@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -223,6 +224,11 @@ public final class PartitionLogs {
     /** Returns the stamp of a table's last change, or 0. */
     public long lastStampOf(int table) {
         return live.lastStampsByTable(PartitionSet.ofTables(table), 0).getOrDefault(table, 0L);
+    }
+
+    /** Returns the stamp of the last change of each table that has changed after a stamp, at no cost for the others. */
+    public SortedMap<Integer, Long> lastStampsAfter(long stamp) {
+        return live.lastStampsByTable(PartitionSet.ALL, stamp);
     }
 
     /** Returns the ids of those of some tables that have changed after a stamp, at no cost for the others. */
