@@ -138,7 +138,9 @@ final class ForwardQueue {
         for (Batch batch : batches) {
             int bytes = batch.changes().length();
             if (bytes <= SMALL_BATCH_BYTES
-                    ? writable || (!heldSessions.contains(batch.session()) && overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES)
+                    ? writable
+                            || (!heldSessions.contains(batch.session())
+                                    && overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES)
                     : writable && (node == context.self() || window.admit(bytes))) {
                 kept.add(batch);
             } else if (!writable && heldBytes + bytes <= room) {

@@ -382,7 +382,8 @@ final class ProducerSession {
         }
         return inFlight.stream().allMatch(each -> each.changes.length() <= UPLOAD_BYTES)
                 && inFlight.stream()
-                        .anyMatch(each -> each.sent && each.answer == null && each.sentAt > after && each.sentAt < before);
+                        .anyMatch(each ->
+                                each.sent && each.answer == null && each.sentAt > after && each.sentAt < before);
     }
 
     /** Goes on through the next proxy, at the same pace. */
@@ -431,7 +432,8 @@ final class ProducerSession {
     }
 
     private long stallMicros() {
-        return Math.max(STALL_MICROS << silentStalls, Math.min(2 * lastWaitMicros, STALL_MICROS << MAX_STALL_DOUBLINGS));
+        return Math.max(
+                STALL_MICROS << silentStalls, Math.min(2 * lastWaitMicros, STALL_MICROS << MAX_STALL_DOUBLINGS));
     }
 
     /** Returns whether much is still on its way to the proxy. */
@@ -629,7 +631,9 @@ final class ProducerSession {
     }
 
     private long pauseBeforeRetry(long askedMicros) {
-        return askedMicros <= MIN_PAUSE_MICROS && ++retries <= QUICK_RETRIES ? 0 : Math.max(MIN_PAUSE_MICROS, askedMicros);
+        return askedMicros <= MIN_PAUSE_MICROS && ++retries <= QUICK_RETRIES
+                ? 0
+                : Math.max(MIN_PAUSE_MICROS, askedMicros);
     }
 
     /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. A named writer gets the same from a new shard. */

@@ -131,7 +131,10 @@ final class Route {
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */
     boolean tryReturn() {
         String first = firstChoice();
-        if (address.equals(first) || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS || nodes.hasJammedLately(first) || !nodes.probe(first)) {
+        if (address.equals(first)
+                || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS
+                || nodes.hasJammedLately(first)
+                || !nodes.probe(first)) {
             return false;
         }
         address = first;

@@ -54,7 +54,8 @@ final class SendWindow {
     void onSaved(int batchBytes, long sentAt, long now, boolean wasFull) {
         window.onAnswered(batchBytes, now - sentAt, SLACK_MICROS, wasFull);
         boolean isUsual = !wasFull && !window.isSlow(now - sentAt, SLACK_MICROS);
-        usualBytesPerMicro *= Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
+        usualBytesPerMicro *=
+                Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
         usualBytesPerMicro += isUsual ? batchBytes / MEMORY_MICROS : 0;
         coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min(now - sentAt, MOST_COVERED_MICROS));
         savedAt = now;

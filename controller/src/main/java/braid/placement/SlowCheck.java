@@ -122,7 +122,8 @@ public final class SlowCheck {
     private void markIfJammed() {
         if (jams.size() > 1 && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
             mark(new MarkSlow(
-                    context.self(), "Its links to %s jammed together.".formatted(Words.nodes(List.copyOf(jams.keySet())))));
+                    context.self(),
+                    "Its links to %s jammed together.".formatted(Words.nodes(List.copyOf(jams.keySet())))));
         }
     }
 

@@ -469,7 +469,8 @@ public final class Raft {
             check(!(body instanceof Append), "Two leaders in a term", self.shard, term(), self.node, node);
             leadership.receive(node, message);
         } else if (body instanceof Append append) {
-            // What a lost leader has left in a narrow link may trickle in for seconds, and must not call off each election.
+            // What a lost leader has left in a narrow link may trickle in for seconds, and must not call off each
+            // election.
             if (self.reaches(node)) {
                 election().withdraw();
             }

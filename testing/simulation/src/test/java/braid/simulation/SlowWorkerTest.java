@@ -41,7 +41,8 @@ final class SlowWorkerTest extends Story {
     @Test
     void aWorkerThatStopsPollingLosesItsStreamsAfterItsPollTimeoutAndRejoins() {
         start(3, 2, 20, 1);
-        var options = GroupOptions.of("team", "changes").startingAt(Start.earliest()).pollTimeout(Duration.ofSeconds(30));
+        var options =
+                GroupOptions.of("team", "changes").startingAt(Start.earliest()).pollTimeout(Duration.ofSeconds(30));
         GroupWorker stuck = world.await(cluster.client(cluster.newHost("stuck")).joinAsync(options));
         save("before");
         await(() -> stuck.poll() != null);

@@ -1,7 +1,5 @@
 package braid.bench.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import braid.bench.system.Processes;
 import braid.bench.workload.WorkloadEvent;
 import braid.local.Folders;
