@@ -22,6 +22,7 @@ import braid.model.Limits;
 import braid.model.Table;
 import braid.peer.NodeContext;
 import braid.placement.PartitionRoom;
+import braid.placement.TableRoom;
 import braid.protocol.AdminProtocol.CreateFeed;
 import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.Created;
@@ -31,6 +32,7 @@ import braid.protocol.AdminProtocol.ListFeeds;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.DropNotes;
+import braid.shard.RegisterRoom;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.util.HashSet;
@@ -47,7 +49,7 @@ final class Definitions {
     private static final int MAX_PREFIX_PARTITIONS = 16_384;
 
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
-    private static final long MAX_CATALOG_BYTES = 4 << 20;
+    static final long MAX_CATALOG_BYTES = 12 << 20;
 
     private static final int NAME_HASHES = 1 << 14;
 
@@ -56,6 +58,7 @@ final class Definitions {
     private final Editor editor;
     private final Ids ids;
     private final PartitionRoom room;
+    private final Alignment topics = new Alignment();
 
     Definitions(NodeContext context, CatalogCopy catalog, Editor editor, PartitionRoom room) {
         this.room = room;
@@ -67,6 +70,8 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
+        catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
         new TopicRules(context, catalog, editor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);
@@ -147,6 +152,9 @@ final class Definitions {
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             checkRoom(catalog, draft);
+            if (feed.isTable()) {
+                TableRoom.checkPartitions(catalog, feed.tables().get(0).partitions());
+            }
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
@@ -163,7 +171,7 @@ final class Definitions {
     }
 
     private Feed withheldIfApart(Feed feed, boolean mayBeApart) {
-        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && Alignment.wouldBeApart(feed, catalog.feeds()));
+        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && topics.wouldBeApart(feed));
     }
 
     private Feed newPinnedTable(Draft draft, CreateTable request) {
@@ -302,11 +310,16 @@ final class Definitions {
     }
 
     static void checkRoom(CatalogCopy catalog, Draft draft) {
-        if (catalog.bytes() + draft.bytes() > MAX_CATALOG_BYTES) {
+        if (storedBytes(catalog) + draft.bytes() > MAX_CATALOG_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The catalog would hold more than %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
                             .formatted(MAX_CATALOG_BYTES >> 20));
         }
+        TableRoom.checkCatalog(catalog, draft.bytes());
+    }
+
+    static long storedBytes(CatalogCopy catalog) {
+        return catalog.bytes() + (long) catalog.size() * RegisterRoom.OVERHEAD_BYTES;
     }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -54,7 +55,7 @@ public final class PartitionLogs {
         return piece;
     }
 
-    /** Returns the rising partition ids at which some registered reader's share begins or ends. */
+    /** Returns the rising partition ids within tables at which some registered reader's share begins or ends. */
     public long[] watchedBounds() {
         return watchers.bounds();
     }
@@ -210,6 +211,11 @@ public final class PartitionLogs {
                 .reduce(0, Math::max);
     }
 
+    /** Returns how many partitions have ever had a change. Each takes some heap for good. */
+    public int writtenPartitions() {
+        return live.writtenPartitions();
+    }
+
     /** Returns the stamp of the last change, or 0. */
     public long lastStamp() {
         return live.lastStamp();
@@ -218,6 +224,11 @@ public final class PartitionLogs {
     /** Returns the stamp of a table's last change, or 0. */
     public long lastStampOf(int table) {
         return live.lastStampsByTable(PartitionSet.ofTables(table), 0).getOrDefault(table, 0L);
+    }
+
+    /** Returns the stamp of the last change of each table that has changed after a stamp, at no cost for the others. */
+    public SortedMap<Integer, Long> lastStampsAfter(long stamp) {
+        return live.lastStampsByTable(PartitionSet.ALL, stamp);
     }
 
     /** Returns the ids of those of some tables that have changed after a stamp, at no cost for the others. */
