@@ -76,6 +76,11 @@ public final class WriteSampler {
         return lastRate;
     }
 
+    /** Returns whether most entries of the last period were late. */
+    public boolean isBehind() {
+        return wasBehind;
+    }
+
     /** Returns the load of the last whole period. */
     public ShardLoad read(int shard) {
         endPeriodIfDue();

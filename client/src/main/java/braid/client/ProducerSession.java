@@ -98,6 +98,7 @@ final class ProducerSession {
     private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
     private final Runnable wantsToSend;
+    private final Runnable whenOpened;
     private final IntConsumer doubtsShards;
     private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
@@ -152,6 +153,7 @@ final class ProducerSession {
             LateProxies lateProxies,
             OversizeQueue overdrafts,
             Runnable wantsToSend,
+            Runnable whenOpened,
             IntConsumer doubtsShards) {
         this.doubtsShards = doubtsShards;
         this.overdrafts = overdrafts;
@@ -165,6 +167,7 @@ final class ProducerSession {
         this.progress = progress;
         this.lateProxies = lateProxies;
         this.wantsToSend = wantsToSend;
+        this.whenOpened = whenOpened;
     }
 
     void add(PendingWrites write) {
@@ -225,6 +228,13 @@ final class ProducerSession {
     /** Takes over what an earlier session to the same shard had saved. */
     void goOnFrom(LogPoint earlier) {
         reached = earlier.stamp() > reached.stamp() ? earlier : reached;
+    }
+
+    /** Takes over some slots of an ended shard, and with them their part of its pace. */
+    void follow(ProducerSession ended) {
+        ancestry = null;
+        long shared = Math.min(range.to(), ended.range.to()) - Math.max(range.from(), ended.range.from());
+        window.inherit(ended.window, (double) shared / (ended.range.to() - ended.range.from()));
     }
 
     LogPoint reached() {
@@ -481,7 +491,7 @@ final class ProducerSession {
                     if (asked == attempt) {
                         opening = false;
                         onOpened(answer);
-                        wantsToSend.run();
+                        whenOpened.run();
                     }
                 },
                 refusal -> {

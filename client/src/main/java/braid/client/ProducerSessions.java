@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Link;
@@ -53,6 +54,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private volatile OpenShards shards = OpenShards.NONE;
     private boolean direct;
     private boolean watching;
+    private boolean isSendingSoon;
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
     private long bytesSent;
@@ -61,8 +63,8 @@ final class ProducerSessions implements EndedSessions.Successors {
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend, IntConsumer doubtsShards) {
         this.nodes = nodes;
         this.doubtsShards = doubtsShards;
-        this.ended = new EndedSessions(this, wantsToSend);
-        this.earlier = new EarlierWrites(nodes, this::reportLoss, wantsToSend);
+        this.ended = new EndedSessions(this, this::sendSoon);
+        this.earlier = new EarlierWrites(nodes, this::reportLoss, this::sendSoon);
         this.outcomes = outcomes;
         this.overdrafts = new OversizeQueue(nodes.loop);
         this.progress = new WriteProgress(nodes.loop);
@@ -173,7 +175,7 @@ final class ProducerSessions implements EndedSessions.Successors {
             earlier.add(left);
             byShard.values().stream()
                     .filter(session -> session.range.overlaps(left.range.from(), left.range.to()))
-                    .forEach(session -> session.ancestry = null);
+                    .forEach(session -> session.follow(left));
         }
     }
 
@@ -228,6 +230,17 @@ final class ProducerSessions implements EndedSessions.Successors {
             wantsToSend.run();
         }
         keepWatching();
+    }
+
+    /** The steps from an ended shard to its successors follow each other at once. Each would otherwise add a tick to the wait. */
+    private void sendSoon() {
+        if (!isSendingSoon) {
+            isSendingSoon = true;
+            nodes.loop.execute(() -> {
+                isSendingSoon = false;
+                send();
+            });
+        }
     }
 
     private boolean isHeldUp(ProducerSession session) {
@@ -345,6 +358,7 @@ final class ProducerSessions implements EndedSessions.Successors {
                     lateProxies,
                     overdrafts,
                     wantsToSend,
+                    range.since() == Stamps.NONE ? wantsToSend : this::sendSoon,
                     doubtsShards);
             byShard.put(range.shard(), session);
         }

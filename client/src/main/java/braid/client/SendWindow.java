@@ -62,6 +62,11 @@ final class SendWindow {
         probing = false;
     }
 
+    void inherit(SendWindow earlier, double part) {
+        usualBytesPerMicro += part * earlier.usualBytesPerMicro;
+        savedAt = Math.max(savedAt, earlier.savedAt);
+    }
+
     void onSetback() {
         window.reset();
         probing = true;

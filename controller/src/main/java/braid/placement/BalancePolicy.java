@@ -32,7 +32,7 @@ final class BalancePolicy {
 
     static final long LASTING_MICROS = 5_500_000;
 
-    private static final int PRESSED_PERCENT = 60;
+    private static final int PRESSED_PERCENT = 75;
 
     /** Where the partitions set the number of shards, there are so many times the fewest, so that cuts can still follow the load. */
     private static final double ROOM_TO_CUT = 1.25;

@@ -1,5 +1,6 @@
 package braid.placement;
 
+import braid.shard.WriteSampler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -45,6 +46,8 @@ public final class Balancer {
     /** Nodes are usually added or drained together, and one move for all is better than one for each. */
     private static final long GATHER_MICROS = 2_000_000;
 
+    private static final long LONGEST_GATHER_MICROS = 8_000_000;
+
     /** Each has a few records in the catalog. */
     private static final int MOST_ENDED_SHARDS = 4096;
 
@@ -67,7 +70,8 @@ public final class Balancer {
     private long earliestReadAt;
     private long orderStandsUntil;
     private boolean hasSeenFounding;
-    private boolean leadsHeavyShard;
+    private int urgency;
+    private long gatherUntil = Long.MAX_VALUE;
     private String lastRefusal = "";
 
     public Balancer(
@@ -106,13 +110,24 @@ public final class Balancer {
     }
 
     private void reportBurst(Shards shards) {
-        boolean before = leadsHeavyShard;
-        leadsHeavyShard = shards.all().stream()
-                .anyMatch(shard -> shard.replica().isLeader()
-                        && shard.sampler().weight() * scales.weight() >= SplitPolicy.HEAVY_WEIGHT);
-        if (leadsHeavyShard && !before) {
+        int before = urgency;
+        urgency = shards.all().stream()
+                .filter(shard -> shard.replica().isLeader())
+                .mapToInt(shard -> urgencyOf(shard.sampler()))
+                .max()
+                .orElse(0);
+        if (urgency > before) {
             var unused = context.leaders().callOnce(new ReadLoadsNow());
         }
+    }
+
+    /** Returns how many of the limits a shard has passed at which its set may split at once. */
+    private int urgencyOf(WriteSampler sampler) {
+        long weight = sampler.weight() * scales.weight();
+        if (SplitPolicy.isOverwhelmed(weight, sampler.isBehind())) {
+            return 2;
+        }
+        return weight * ReplicaSets.COPIES >= SplitPolicy.HEAVY_WEIGHT ? 1 : 0;
     }
 
     private CompletableFuture<?> round() {
@@ -124,6 +139,7 @@ public final class Balancer {
         if (now() < readAt || now() < orderStandsUntil || mover.isMoving()) {
             return completedFuture(null);
         }
+        gatherUntil = Long.MAX_VALUE;
         earliestReadAt = now() + READING_MICROS_A_NODE * nodes.size();
         readAt = Math.max(earliestReadAt, now() + READINGS_APART_MICROS);
         ShardMap map = catalog.shardMap();
@@ -187,7 +203,8 @@ public final class Balancer {
                     .map(Member::card)
                     .toList();
             if (!serving.equals(nodes)) {
-                readAt = now() + (nodes.isEmpty() ? 0 : GATHER_MICROS);
+                gatherUntil = Math.min(gatherUntil, now() + LONGEST_GATHER_MICROS);
+                readAt = Math.min(gatherUntil, now() + (nodes.isEmpty() ? 0 : GATHER_MICROS));
                 orderStandsUntil = nodes.isEmpty() ? orderStandsUntil : 0;
                 nodes = serving;
             }

@@ -1,5 +1,7 @@
 package braid.placement;
 
+import java.util.function.ToDoubleFunction;
+import java.util.function.BiPredicate;
 import braid.catalog.RangeMove.Successor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,17 +63,26 @@ final class RangePlanner {
         load = measured.cappedFor(wanted.size());
         share = load.total() / wanted.stream().mapToDouble(Site::capacity).sum();
         List<Site> free = new ArrayList<>(wanted);
-        for (OpenShard shard : shards) {
-            sites.add(new ArrayList<>(
-                    free.stream().filter(site -> isAt(shard, site)).limit(1).toList()));
-            sites.get(sites.size() - 1).forEach(free::remove);
-        }
+        shards.forEach(shard -> sites.add(new ArrayList<>()));
+        keepSites(free, (shard, site) -> shard.nodes.equals(site.nodes));
+        keepSites(free, RangePlanner::isAt);
+        ToDoubleFunction<Integer> excess = at -> loadOf(only(at)) - share * capacityOf(only(at));
         for (Site site : free) {
-            sites.get(indexes()
-                            .max(Comparator.comparingDouble(at -> loadOf(only(at)) - share * capacityOf(only(at))))
-                            .orElseThrow())
-                    .add(site);
+            // Neighbours share streams, so they do best to share a leader.
+            Comparator<Integer> keepsLeader = Comparator.comparing(
+                    at -> shards.get(at).nodes.equals(site.nodes) && excess.applyAsDouble(at) > share * site.capacity / 2);
+            sites.get(indexes().max(keepsLeader.thenComparingDouble(excess)).orElseThrow()).add(site);
         }
+    }
+
+    private void keepSites(List<Site> free, BiPredicate<OpenShard, Site> fits) {
+        indexes().filter(at -> sites.get(at).isEmpty()).forEach(at -> free.stream()
+                .filter(site -> fits.test(shards.get(at), site))
+                .findFirst()
+                .ifPresent(site -> {
+                    sites.get(at).add(site);
+                    free.remove(site);
+                }));
     }
 
     /** Returns the shards that put a node far from its share, each with the load of that node in shares. */

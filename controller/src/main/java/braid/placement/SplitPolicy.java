@@ -14,13 +14,19 @@ import java.util.stream.Stream;
  * node also applies entries and writes history on several cores.
  */
 final class SplitPolicy {
-    /** About 500,000 small writes a second: a quarter of what one shard can take. A move under more than that leaves a long backlog. */
+    /** About 1,800,000 small writes a second, which is the most that one shard takes. */
+    static final long FULL_WEIGHT = 540L << 20;
+
+    /** About 500,000. A node that first leads under more than that leaves a backlog of a second, while it compiles that code. */
     static final long HEAVY_WEIGHT = 150L << 20;
+
+    /** A tenfold burst of more than this would overwhelm one shard. */
+    static final long GROWING_WEIGHT = FULL_WEIGHT / 9;
 
     /** A shard that is behind with less has a slow node, and more shards would not help. */
     private static final long LEAST_WEIGHT_BEHIND = HEAVY_WEIGHT / 10;
 
-    private static final int BUSY_PERCENT = 80;
+    private static final int BUSY_PERCENT = 85;
     private static final int ROOMY_PERCENT = 50;
     private static final int MOST_SHARDS = 12;
     private static final long LULL_AFTER_A_SPIKE_MICROS = 10_000_000;
@@ -50,7 +56,8 @@ final class SplitPolicy {
     }
 
     /**
-     * A heavy shard splits at once, since the burst may grow.
+     * Once all its nodes lead, a heavy set splits further at once, since the burst may grow. A lone shard splits while that is cheap, or
+     * when it must.
      *
      * @param isOnlySet whether the cluster has no other set
      * @param usages of the set's nodes, the leader first
@@ -61,7 +68,8 @@ final class SplitPolicy {
         int busiest = usages.stream().mapToInt(NodeUsage::busyPercent).max().orElseThrow();
         long weight = loads.stream().mapToLong(ShardLoad::weight).sum();
         boolean isBehind = loads.stream().anyMatch(ShardLoad::isBehind) && weight >= LEAST_WEIGHT_BEHIND;
-        if (weight >= HEAVY_WEIGHT && 2 * present <= mostFor(usages)) {
+        boolean needsMost = present >= set.size() ? weight >= HEAVY_WEIGHT : isOverwhelmed(weight, isBehind);
+        if (needsMost && 2 * present <= mostFor(usages)) {
             if (heavyAt.put(set, now) == null) {
                 spiked.add(set);
             } else {
@@ -72,8 +80,8 @@ final class SplitPolicy {
         if (present < set.size()) {
             boolean isBusy = isBehind || (busiest >= BUSY_PERCENT && weight >= BalancePolicy.QUIET_WEIGHT);
             spiked.remove(set);
-            if (isBusy
-                    && (isOnlySet || isLeaderTheLimit(usages, weight))
+            boolean isGrowing = isOnlySet && weight >= GROWING_WEIGHT && weight < HEAVY_WEIGHT;
+            if ((isGrowing || (isBusy && (isOnlySet || isLeaderTheLimit(usages, weight))))
                     && busy.note(set) >= BalancePolicy.LASTING_MICROS) {
                 tooMuch.put(set, weight);
                 return set.size();
@@ -83,13 +91,17 @@ final class SplitPolicy {
         }
         // A short tick keeps a loop half busy at any load, so an idle loop is not required.
         boolean isLow = !isBehind
-                && weight < HEAVY_WEIGHT / 2
+                && weight < (isOnlySet ? GROWING_WEIGHT * 7 / 8 : HEAVY_WEIGHT / 2)
                 && (busiest < BUSY_PERCENT / 2 || weight < tooMuch.getOrDefault(set, HEAVY_WEIGHT) / 2);
         if (!isLow && high.note(set) >= BalancePolicy.LASTING_MICROS) {
             spiked.remove(set);
         }
         long lull = spiked.contains(set) ? LULL_AFTER_A_SPIKE_MICROS : LONG_LULL_MICROS;
         return isLow && low.note(set) >= lull ? 1 : present;
+    }
+
+    static boolean isOverwhelmed(long weight, boolean isBehind) {
+        return weight >= (isBehind ? HEAVY_WEIGHT : FULL_WEIGHT);
     }
 
     /** Each node leads equally many. */

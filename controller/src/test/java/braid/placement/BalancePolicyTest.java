@@ -145,10 +145,10 @@ class BalancePolicyTest {
     }
 
     @Test
-    void aHeavyShardSplitsAtTheFirstReading() {
+    void aFullShardSplitsAtTheFirstReading() {
         addNodes(3);
         pass(10);
-        weight = 2 * SplitPolicy.HEAVY_WEIGHT;
+        weight = SplitPolicy.FULL_WEIGHT;
         pass(2);
 
         assertThat(shards).hasSize(12);
@@ -156,10 +156,35 @@ class BalancePolicyTest {
     }
 
     @Test
+    void aHeavyShardSplitsOnlyOnceItIsBehind() {
+        addNodes(3);
+        weight = 3 * SplitPolicy.HEAVY_WEIGHT;
+        pass(60);
+        assertThat(shards).hasSize(1);
+
+        isBehind = true;
+        pass(2);
+        assertThat(shards).hasSize(12);
+    }
+
+    @Test
+    void aGrowingLoadMakesAllNodesLeadBeforeItIsHeavy() {
+        addNodes(3);
+        weight = SplitPolicy.GROWING_WEIGHT * 11 / 10;
+        pass(600);
+        assertThat(shards).hasSize(3);
+
+        weight = SplitPolicy.HEAVY_WEIGHT * 11 / 10;
+        pass(2);
+        assertThat(shards).hasSize(12);
+        assertThat(shards).map(shard -> shard.nodes().get(0)).containsExactly(0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2);
+    }
+
+    @Test
     void afterAShortBurstItSoonMergesAgain() {
         addNodes(3);
         pass(10);
-        weight = 2 * SplitPolicy.HEAVY_WEIGHT;
+        weight = SplitPolicy.FULL_WEIGHT;
         pass(4);
         weight = WEIGHT;
         loopPercent = 50;
@@ -174,7 +199,7 @@ class BalancePolicyTest {
         for (int burst = 0; burst < 20; burst++) {
             weight = WEIGHT;
             pass(30);
-            weight = 2 * SplitPolicy.HEAVY_WEIGHT;
+            weight = SplitPolicy.FULL_WEIGHT;
             pass(4);
         }
 
@@ -196,7 +221,7 @@ class BalancePolicyTest {
     @Test
     void nothingMergesWhileTooManyEndedShardsAreKept() {
         addNodes(3);
-        weight = 2 * SplitPolicy.HEAVY_WEIGHT;
+        weight = SplitPolicy.FULL_WEIGHT;
         pass(10);
         weight = 0;
         mayEvenOut = false;

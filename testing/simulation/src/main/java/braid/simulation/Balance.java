@@ -26,7 +26,7 @@ final class Balance {
     /** Returns null for a run without balancing. The weights make a run's writes anything from light to heavy. */
     static @Nullable Balancing scalesIn(long seed) {
         SplittableRandom random = new SplittableRandom(seed * 31);
-        Balancing scales = new Balancing(SPEED, 1L << random.nextInt(6, 15), ENDED_SHARDS_A_NODE);
+        Balancing scales = new Balancing(SPEED, 1L << random.nextInt(7, 17), ENDED_SHARDS_A_NODE);
         String forced = System.getProperty(PROPERTY);
         return (forced != null ? Boolean.parseBoolean(forced) : random.nextBoolean()) ? scales : null;
     }

@@ -86,8 +86,8 @@ class BalancingTest extends Story {
     }
 
     @Test
-    void aHeavyShardSplitsWithinASecondAndMergesAfterTheSpike() {
-        start(plan(3, Tuning.DEFAULT, new Balancing(1, 2_000, 64)), 3000, 4);
+    void aFullShardSplitsWithinASecondAndMergesAfterTheSpike() {
+        start(plan(3, Tuning.DEFAULT, new Balancing(1, 8_000, 64)), 3000, 4);
         awaitShards(1);
         SimReader team = team().open();
         pass(10);
