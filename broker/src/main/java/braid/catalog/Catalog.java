@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import java.util.function.Consumer;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -252,8 +253,11 @@ public interface Catalog {
     /** Calls back after each change of this copy. */
     void onChange(Runnable listener);
 
-    /** Calls back with the id of each table or feed that has been made, changed or dropped. */
-    void onFeedChange(IntConsumer listener);
+    /** Calls back with the name of each record of a kind that may have been set or removed. */
+void onChange(Kind<?> kind, Consumer<String> listener);
+
+/** Calls back with the id of each table or feed that has been made, changed or dropped. */
+default void onFeedChange(IntConsumer listener) { onChange(Schema.FEED, id -> listener.accept(Integer.parseInt(id))); }
 
     /** Calls back after each change of the {@link #shardMap}. */
     default void onShardsMoved(Runnable listener) {

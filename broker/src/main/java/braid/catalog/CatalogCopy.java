@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import java.util.NavigableSet;
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -61,15 +62,17 @@ public final class CatalogCopy implements Catalog {
 
     private static final NumbersFile MARK = new NumbersFile("restore-mark", 1);
 
-    private final Host host;
+    /** The kinds that change with each new table or feed. */
+private static final List<Kind<?>> APPENDED = List.of(Schema.FEED, Schema.LAYOUT, LastIds.KIND, RetentionRules.OF_TABLE, Keeping.KIND);
+
+private final Host host;
     private final int self;
     private final List<String> seeds;
     private final CopyFile file;
     private final boolean keepsNewer;
-    private final List<Consumer<Set<Integer>>> listeners = new ArrayList<>();
+    /** Each is given the keys that have changed. */
+private final List<Consumer<NavigableSet<String>>> listeners = new ArrayList<>();
 
-    /** The feeds that have been made, changed or dropped since the listeners were last called. */
-    private Set<Integer> changedFeeds = new TreeSet<>();
 
     private final Facts facts = new Facts();
 
@@ -120,7 +123,7 @@ public final class CatalogCopy implements Catalog {
         branch = branchIn(saved);
         historyName = saved.isEmpty() && file.savedCluster() == 0 ? HistoryName.NONE : file.savedName();
         apply(saved);
-        changedFeeds.clear();
+        var unusedKeys = facts.takeChanged();
         followName(branch);
         savedHistoryId = historyId();
         if (cluster() != 0 && (cluster() != file.savedCluster() || !historyName.equals(file.savedName()))) {
@@ -346,13 +349,13 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public void onChange(Runnable listener) {
-        listeners.add(feeds -> listener.run());
+        listeners.add(keys -> listener.run());
     }
 
     @Override
-    public void onFeedChange(IntConsumer listener) {
-        listeners.add(feeds -> feeds.forEach(listener::accept));
-    }
+    public void onChange(Kind<?> kind, Consumer<String> listener) {
+String prefix = kind.prefix();
+listeners.add(keys -> { for (String key : keys.tailSet(prefix)) { if (!key.startsWith(prefix)) { break; } listener.accept(key.substring(prefix.length())); } }); }
 
     @Override
     public CompletableFuture<Void> refresh() {
@@ -491,7 +494,8 @@ public final class CatalogCopy implements Catalog {
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
         boolean hasCharter = delta.stream().anyMatch(CatalogCopy::isCharter);
-        Edition offered = hasCharter ? Edition.of(delta) : edition();
+        
+Edition offered = hasCharter ? Edition.of(delta) : edition();
         Map<Integer, String> stillHeard = new HashMap<>();
         if (!offered.sharesHistoryWith(edition())) { // Such a delta has every fact.
             if (!offered.isAfter(edition())) {
@@ -520,25 +524,26 @@ public final class CatalogCopy implements Catalog {
             if (purged != Stamps.NONE) {
                 tombstonesThrough(purged).forEach(this::forget);
             }
-            var unused = isHistorySaved() ? file.save() : saveHistory(historyId());
-            tellListeners();
+            NavigableSet<String> changed = facts.takeChanged();
+if (isHistorySaved()  && changed.stream().allMatch(this::mayBeAppended)) { file.append(changed.stream().map(this::factAt).toList()); }
+else { var unused = isHistorySaved() ? file.save() : saveHistory(historyId()); }
+tellListeners(changed);
         }
     }
 
-    private CompletableFuture<Void> saveHistory(long id) {
+    /** An appended fact leaves its earlier value in the file, so nothing is appended that erases a name or a secret. */
+private boolean mayBeAppended(String key) {
+return !factAt(key).isRemoved() && APPENDED.stream().anyMatch(kind -> key.startsWith(kind.prefix())); }
+
+private CompletableFuture<Void> saveHistory(long id) {
         return file.saveAtOnce().thenRun(() -> {
             savedHistoryId = id;
             if (!isHistorySaved()) {
                 var unused = saveHistory(historyId());
-            }
-            tellListeners();
-        });
+            } tellListeners(Collections.emptyNavigableSet()); });
     }
 
-    private void tellListeners() {
-        Set<Integer> feeds = changedFeeds;
-        changedFeeds = new TreeSet<>();
-        List.copyOf(listeners).forEach(listener -> listener.accept(feeds));
+    private void tellListeners(NavigableSet<String> changed) { List.copyOf(listeners).forEach(listener -> listener.accept(changed));
     }
 
     /** Completes once a restart can no longer take this copy back to before the call. */
@@ -607,7 +612,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        changedFeeds.addAll(feedsById.keySet());
+        
         facts.clear();
         List.of(members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
         tables = Tables.NONE;
@@ -683,7 +688,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void indexFeed(int id) {
-        changedFeeds.add(id);
+        
         Map<Fact, Layout> decoded = Objects.requireNonNullElse(layouts.remove(id), new IdentityHashMap<>());
         Feed old = feedsById.remove(id);
         if (old != null) {

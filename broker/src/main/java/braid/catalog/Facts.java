@@ -18,10 +18,11 @@ final class Facts {
     private final NavigableMap<String, Fact> byKey = new TreeMap<>();
     private final NavigableSet<Fact> byStamp = new TreeSet<>(OLDEST_FIRST);
     private final NavigableMap<String, Fact> tombstones = new TreeMap<>();
-    private long bytes;
+    private NavigableSet<String> changed = new TreeSet<>();
+private long bytes;
 
     void put(Fact fact) {
-        remove(fact.key());
+        remove(fact.key()); changed.add(fact.key());
         // A value that came in a message shares the whole message's array.
         Fact own = new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy()));
         byKey.put(own.key(), own);
@@ -34,14 +35,17 @@ final class Facts {
 
     void remove(String key) {
         Fact old = byKey.remove(key);
-        if (old != null) {
+        if (old != null) { changed.add(key);
             byStamp.remove(old);
             tombstones.remove(key);
             bytes -= sizeOf(old);
         }
     }
 
-    void clear() {
+    /** Returns the keys that have been set or removed since the last call. */
+NavigableSet<String> takeChanged() { NavigableSet<String> keys = changed; changed = new TreeSet<>(); return keys; }
+
+void clear() { changed.addAll(byKey.keySet());
         byKey.clear();
         byStamp.clear();
         tombstones.clear();

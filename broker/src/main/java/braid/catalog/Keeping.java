@@ -1,5 +1,8 @@
 package braid.catalog;
 
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collections;
 import braid.model.BraidException;
 import braid.model.CompactionRules;
 import braid.model.ErrorCode;
@@ -45,13 +48,13 @@ public record Keeping(
         return feed.isTable() && of(catalog, feed.id()).compaction != null;
     }
 
-    /** Returns the ids of the tables whose topics are compacted. */
-    public static Set<Integer> compactedIn(Catalog catalog) {
-        return catalog.all(KIND, "").stream()
-                .filter(each -> each.compaction != null)
-                .map(Keeping::table)
-                .collect(Collectors.toUnmodifiableSet());
-    }
+    /** Returns the ids of the tables whose topics are compacted. The set follows the catalog, and any thread may read it. */
+public static Set<Integer> followCompacted(Catalog catalog) {
+Set<Integer> tables = ConcurrentHashMap.newKeySet();
+Consumer<Keeping> note = keeping -> { if (keeping.compaction != null) { tables.add(keeping.table); } else { tables.remove(keeping.table); } };
+catalog.all(KIND, "").forEach(note);
+catalog.onChange(KIND, table -> note.accept(of(catalog, Integer.parseInt(table))));
+return Collections.unmodifiableSet(tables); }
 
     /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
     public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {

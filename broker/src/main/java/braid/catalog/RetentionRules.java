@@ -1,5 +1,7 @@
 package braid.catalog;
 
+import braid.model.PartitionIds;
+import java.util.NavigableMap;
 import braid.model.ClusterSettings;
 import braid.model.Feed;
 import braid.model.PartitionSet;
@@ -25,11 +27,11 @@ public final class RetentionRules {
     public record OfTable(int table, TableRetention retention) {}
 
     private final ClusterSettings cluster;
-    private final Map<Integer, TableRetention> byTable = new TreeMap<>();
+    private final NavigableMap<Integer, TableRetention> byTable = new TreeMap<>();
     private final DroppedTables dropped;
     private final long digest;
     private final long[] retentions;
-    private final boolean limitsTables;
+    private final List<Integer> withSizes;
 
     private RetentionRules(ClusterSettings cluster, Catalog catalog) {
         this.cluster = cluster;
@@ -49,7 +51,7 @@ public final class RetentionRules {
                 .sorted()
                 .distinct()
                 .toArray();
-        this.limitsTables = byTable.values().stream().anyMatch(TableRetention::limitsSize);
+        this.withSizes = byTable.keySet().stream().filter(table -> of(table).limitsSize()).toList();
     }
 
     /** Reads the rule of every table that has one. Returns null while the cluster has no settings. */
@@ -97,11 +99,12 @@ public final class RetentionRules {
 
     /** Returns whether any table has a size of its own. */
     public boolean limitTables() {
-        return limitsTables;
-    }
+        return !withSizes.isEmpty(); }
+
+public List<Integer> tablesWithSizes() { return withSizes; }
 
     public boolean limitAnySize() {
-        return limitsTables || cluster.limitsSize();
+        return limitTables() || cluster.limitsSize();
     }
 
     public TableRetention of(int table) {
@@ -137,11 +140,10 @@ public final class RetentionRules {
     /** Divides partitions by the rules of their tables. There is always a part, if only an empty one. */
     public Map<TableRetention, PartitionSet> split(PartitionSet partitions) {
         Map<TableRetention, List<PartitionSet>> tablesByRule = new LinkedHashMap<>();
-        byTable.forEach((table, rule) -> {
-            if (partitions.hasSomeOf(table)) {
-                tablesByRule.computeIfAbsent(rule, first -> new ArrayList<>()).add(PartitionSet.ofTables(table));
-            }
-        });
+        long[] bounds = partitions.bounds();
+for (int i = 0; i < bounds.length; i += 2) {
+byTable.subMap(PartitionIds.table(bounds[i]), true, PartitionIds.table(bounds[i + 1] - 1), true)
+.forEach((table, rule) -> tablesByRule.computeIfAbsent(rule, first -> new ArrayList<>()).add(PartitionSet.ofTables(table))); }
         Map<TableRetention, PartitionSet> parts = new LinkedHashMap<>();
         tablesByRule.forEach((rule, tables) -> parts.put(rule, partitions.intersection(PartitionSet.union(tables))));
         PartitionSet rest = partitions.without(PartitionSet.union(parts.values()));

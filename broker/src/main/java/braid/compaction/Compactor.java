@@ -1,5 +1,8 @@
 package braid.compaction;
 
+import braid.catalog.DroppedTables;
+import java.util.LinkedHashMap;
+import java.util.EnumMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -50,8 +53,14 @@ final class Compactor {
 
     private static final long STALLED_MICROS = 60_000_000;
 
+/** The end of a file concerns all of a shard's tables at once. So they are reviewed a few at a time, and rewritten in turns. */
+private static final int REVIEWS_A_STEP = 32;
+
+private static final long STEP_MICROS = 5_000;
+private static final int REWRITES_OF_A_LANE = 4;
+
     /** All that can make work for a table that had none. */
-    private record Trigger(long term, long openStart, TableStamps trims, long rules, long period) {}
+    private record Trigger(long term, long openStart, TableStamps trims, long drops, long period) {}
 
     private record Job(TableValues values, Lane lane) {}
 
@@ -65,9 +74,11 @@ final class Compactor {
     private final Rewriter rewriter;
     private final ValueAging aging;
 
-    private final Map<Shard, Trigger> seen = new HashMap<>();
+    private final Map<Shard, Trigger> seen = new LinkedHashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
-    private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
+    private final Set<TableValues> toReview = new LinkedHashSet<>();
+private final Map<Shard, Map<Lane, JobLimit>> turns = new HashMap<>();
+private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
     private final Map<TableValues, Long> nextErasureAt = new HashMap<>();
     private final Map<Job, Stall> stalls = new HashMap<>();
     private final Set<TableValues> incomplete = new HashSet<>();
@@ -75,7 +86,10 @@ final class Compactor {
     /** The inputs of the merges that are under way. */
     private final Map<Job, List<ValueFile>> merging = new HashMap<>();
 
-    Compactor(NodeContext context, Shards shards, ValueFolder folder) {
+    private long drops;
+private boolean isStepDue;
+
+Compactor(NodeContext context, Shards shards, ValueFolder folder) {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
@@ -87,7 +101,9 @@ final class Compactor {
         context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
 
-        shards.observe(new Shards.Observer() {
+        context.catalog().onChange(DroppedTables.KIND, all -> drops++);
+context.catalog().onChange(Keeping.KIND, table -> seen.keySet().forEach(shard -> due.add(new TableValues(shard, Integer.parseInt(table)))));
+shards.observe(new Shards.Observer() {
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
                 TableValues.tablesOf(changed).forEach(table -> due.add(new TableValues(shard, table)));
@@ -100,15 +116,18 @@ final class Compactor {
         incomplete.removeIf(values -> !isLed(values.shard()));
         nextErasureAt.values().removeIf(at -> at <= context.loop().nowMicros());
         shards.all().stream().filter(this::isLed).forEach(this::lookForWork);
-        List<TableValues> tables = List.copyOf(due);
-        due.clear();
-        tables.forEach(this::review);
+        turns.keySet().retainAll(seen.keySet());
+toReview.addAll(due); due.clear(); reviewSome();
         aging.round();
 
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }
 
-    /** Completes once the files have all of a table's changes up to a closed stamp. */
+    private void reviewSome() {
+for (int i = 0; i < REVIEWS_A_STEP && !toReview.isEmpty(); i++) { TableValues next = toReview.iterator().next(); toReview.remove(next); review(next); }
+if (!toReview.isEmpty() && !isStepDue) { isStepDue = true; context.loop().schedule(STEP_MICROS, () -> { isStepDue = false; reviewSome(); }); } }
+
+/** Completes once the files have all of a table's changes up to a closed stamp. */
     CompletableFuture<?> flushThrough(TableValues values, long stamp) {
         return Steps.repeat(
                 context.loop(),
@@ -144,12 +163,12 @@ final class Compactor {
 
     private void lookForWork(Shard shard) {
         Manifest history = shard.logs().history().latest();
-        RetentionRules rules = context.catalog().rules();
+        
         Trigger now = new Trigger(
                 shard.replica().term(),
                 history.openStart(),
                 history.trims(),
-                rules == null ? 0 : rules.digest(),
+                drops,
                 shard.span().hasEnded() && TableValues.remainIn(shard)
                         ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS
                         : 0);
@@ -184,7 +203,7 @@ final class Compactor {
         }
         for (Lane lane : List.of(Lane.MERGE, Lane.SECOND_MERGE)) {
             if (!toMerge(values, lane, values.files()).isEmpty()) {
-                start(values, lane, () -> merge(values, lane));
+                start(values, lane, () -> inTurn(values, lane, () -> merge(values, lane)));
             } else {
                 releaseIfAbandoned(values, lane);
             }
@@ -211,10 +230,15 @@ final class Compactor {
     private CompletableFuture<?> flush(TableValues values) {
         BraidException full = shards.lackOfRoom(values.shard());
         return run(
-                values, Lane.FLUSH, () -> full == null ? rewriter.flush(values) : CompletableFuture.failedFuture(full));
+                values, Lane.FLUSH, () -> full == null ? inTurn(values, Lane.FLUSH, () -> rewriter.flush(values)) : CompletableFuture.failedFuture(full));
     }
 
-    private CompletableFuture<?> merge(TableValues values, Lane lane) {
+    /** Each shard has its own turns, so one that is stuck holds up no other. */
+private CompletableFuture<?> inTurn(TableValues values, Lane lane, Supplier<CompletableFuture<?>> work) {
+return turns.computeIfAbsent(values.shard(), shard -> new EnumMap<>(Lane.class)).computeIfAbsent(lane, first -> new JobLimit(context.loop(), REWRITES_OF_A_LANE))
+.run(() -> isLed(values.shard()) ? work.get().thenRun(() -> {}) : Futures.refused(ErrorCode.NOT_LEADER, "The shard's leader has changed.")); }
+
+private CompletableFuture<?> merge(TableValues values, Lane lane) {
         List<ValueFile> inputs = toMerge(values, lane, values.files());
         if (!inputs.stream().allMatch(file -> folder.hasSound(file.name()))) {
             return Futures.refused(ErrorCode.UNAVAILABLE, "A file is still to be copied.");

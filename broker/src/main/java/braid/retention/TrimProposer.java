@@ -36,8 +36,7 @@ final class TrimProposer {
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
     private static final long PATIENCE_MICROS = 500_000;
 
-    /** A short retention ends files early, and a long one keeps them all. So they do not end earlier than this part of the longest. */
-    private static final int MOST_FILES_PER_RETENTION = 10_000;
+    
 
     private record Heard(Wish wish, long atMicros) {}
 
@@ -50,6 +49,7 @@ final class TrimProposer {
     private final Map<Integer, Heard> heard = new TreeMap<>();
 
     private final StampAges ages = new StampAges();
+private final FileSpan fileSpan = new FileSpan();
 
     private long fileSpanMillis = Long.MAX_VALUE;
     private long watchedStart = -1;
@@ -149,7 +149,7 @@ final class TrimProposer {
 
     /** Notes when the open file got its first change. Followers do too, since they may lead next. */
     void watchOpenFile(Shard shard, RetentionRules rules) {
-        fileSpanMillis = shard.replica().isLeader() ? fileSpanMillis(shard, rules) : Long.MAX_VALUE;
+        fileSpanMillis = shard.replica().isLeader() ? fileSpan.millis(shard.logs(), rules) : Long.MAX_VALUE;
         long openStart = shard.logs().history().latest().openStart();
         if (shard.logs().lastStamp() > openStart && watchedStart != openStart) {
             isFirstWatched = watchedStart < 0;
@@ -289,25 +289,6 @@ final class TrimProposer {
             return Math.min(ended, votes[(votes.length - 1) / 2]);
         });
         return medians;
-    }
-
-    /** Returns for how long the open file may take changes: by the shortest retention of its tables. */
-    private static long fileSpanMillis(Shard shard, RetentionRules rules) {
-        long usual = rules.cluster().retentionMillis() / Retention.FILES_PER_RETENTION;
-        PartitionLogs logs = shard.logs();
-        if (rules.areUniform() || logs.lastStamp() <= logs.history().latest().openStart()) {
-            return usual;
-        }
-        long shortest = logs.tablesChangedAfter(
-                        PartitionSet.ALL, logs.history().latest().openStart())
-                .mapToLong(rules::millisOf)
-                .min()
-                .orElse(0);
-        long longest = logs.retainedTables(PartitionSet.ALL)
-                .mapToLong(rules::millisOf)
-                .max()
-                .orElse(0);
-        return Math.max(shortest / Retention.FILES_PER_RETENTION, Math.min(usual, longest / MOST_FILES_PER_RETENTION));
     }
 
     /** Needless files take the room of changes, so the time of day judges only the one that may be from before a restart. */

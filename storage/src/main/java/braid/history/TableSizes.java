@@ -55,13 +55,14 @@ public final class TableSizes {
     private final Inventory inventory;
     private final NavigableMap<Long, Measured> files = new TreeMap<>();
     private final NavigableMap<Long, Measured> withTrimmedBytes = new TreeMap<>();
-    private final Map<Integer, Long> keptByTable = new TreeMap<>();
+    private final NavigableMap<Integer, Long> keptByTable = new TreeMap<>();
     private final Map<Integer, Long> openByTable = new HashMap<>();
     private TableStamps trims = TableStamps.NONE;
     /** How far files lack tables. That is beyond the trims only until the log catches up, or after a forced recovery. */
     private TableStamps removed = TableStamps.NONE;
 
-    private long emptyBytes;
+    private long keptBytes;
+private long emptyBytes;
     private boolean lacksTrim;
     private boolean isUsed;
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
@@ -99,10 +100,10 @@ public final class TableSizes {
     }
 
     /** Returns the retained bytes of each table that has any. */
-    public Map<Integer, Long> bytesByTable() {
-        followTrims();
-        return Collections.unmodifiableMap(keptByTable);
-    }
+    public NavigableMap<Integer, Long> bytesByTable() { followTrims(); return Collections.unmodifiableNavigableMap(keptByTable); }
+
+/** Returns the sum of those. */
+public long keptBytes() { followTrims(); return keptBytes; }
 
     /** Returns about how much of a table has been sealed into the open file, since the first {@link #measure}. */
     public long openBytesOf(int table) {
@@ -224,7 +225,7 @@ public final class TableSizes {
         files.put(added.file.start(), added);
         emptyBytes += added.tables.length == 0 ? added.file.bytes() : 0;
         for (int at = 0; at < added.tables.length; at++) {
-            keptByTable.merge(added.tables[at], added.bytes[at], Long::sum);
+            keptByTable.merge(added.tables[at], added.bytes[at], Long::sum); keptBytes += added.bytes[at];
             if (trims.of(added.tables[at]) >= end) {
                 trim(added, at);
             }
@@ -259,7 +260,7 @@ public final class TableSizes {
         if (at >= 0 && file.bytes[at] > 0) {
             long bytes = file.bytes[at];
             keptByTable.computeIfPresent(file.tables[at], (table, kept) -> kept == bytes ? null : kept - bytes);
-            file.bytes[at] = 0;
+            keptBytes -= bytes; file.bytes[at] = 0;
             file.keptBytes -= bytes;
             file.trimmedBytes += bytes;
             withTrimmedBytes.put(file.file.start(), file);

@@ -274,12 +274,13 @@ public final class FrontendContext {
 
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
-        Runnable copy = () -> {
+        compacted = Keeping.followCompacted(catalog);
+Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
-            compacted = Keeping.compactedIn(catalog);
+            
         };
         catalog.onChange(copy);
         copy.run();
