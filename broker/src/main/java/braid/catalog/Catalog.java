@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import java.util.function.Consumer;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -254,10 +254,12 @@ public interface Catalog {
     void onChange(Runnable listener);
 
     /** Calls back with the name of each record of a kind that may have been set or removed. */
-void onChange(Kind<?> kind, Consumer<String> listener);
+    void onChange(Kind<?> kind, Consumer<String> listener);
 
-/** Calls back with the id of each table or feed that has been made, changed or dropped. */
-default void onFeedChange(IntConsumer listener) { onChange(Schema.FEED, id -> listener.accept(Integer.parseInt(id))); }
+    /** Calls back with the id of each table or feed that has been made, changed or dropped. */
+    default void onFeedChange(IntConsumer listener) {
+        onChange(Schema.FEED, id -> listener.accept(Integer.parseInt(id)));
+    }
 
     /** Calls back after each change of the {@link #shardMap}. */
     default void onShardsMoved(Runnable listener) {

@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import java.util.NavigableSet;
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -37,13 +36,12 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,16 +61,16 @@ public final class CatalogCopy implements Catalog {
     private static final NumbersFile MARK = new NumbersFile("restore-mark", 1);
 
     /** The kinds that change with each new table or feed. */
-private static final List<Kind<?>> APPENDED = List.of(Schema.FEED, Schema.LAYOUT, LastIds.KIND, RetentionRules.OF_TABLE, Keeping.KIND);
+    private static final List<Kind<?>> APPENDED =
+            List.of(Schema.FEED, Schema.LAYOUT, LastIds.KIND, RetentionRules.OF_TABLE, Keeping.KIND);
 
-private final Host host;
+    private final Host host;
     private final int self;
     private final List<String> seeds;
     private final CopyFile file;
     private final boolean keepsNewer;
     /** Each is given the keys that have changed. */
-private final List<Consumer<NavigableSet<String>>> listeners = new ArrayList<>();
-
+    private final List<Consumer<NavigableSet<String>>> listeners = new ArrayList<>();
 
     private final Facts facts = new Facts();
 
@@ -354,8 +352,16 @@ private final List<Consumer<NavigableSet<String>>> listeners = new ArrayList<>()
 
     @Override
     public void onChange(Kind<?> kind, Consumer<String> listener) {
-String prefix = kind.prefix();
-listeners.add(keys -> { for (String key : keys.tailSet(prefix)) { if (!key.startsWith(prefix)) { break; } listener.accept(key.substring(prefix.length())); } }); }
+        String prefix = kind.prefix();
+        listeners.add(keys -> {
+            for (String key : keys.tailSet(prefix)) {
+                if (!key.startsWith(prefix)) {
+                    break;
+                }
+                listener.accept(key.substring(prefix.length()));
+            }
+        });
+    }
 
     @Override
     public CompletableFuture<Void> refresh() {
@@ -494,8 +500,8 @@ listeners.add(keys -> { for (String key : keys.tailSet(prefix)) { if (!key.start
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
         boolean hasCharter = delta.stream().anyMatch(CatalogCopy::isCharter);
-        
-Edition offered = hasCharter ? Edition.of(delta) : edition();
+
+        Edition offered = hasCharter ? Edition.of(delta) : edition();
         Map<Integer, String> stillHeard = new HashMap<>();
         if (!offered.sharesHistoryWith(edition())) { // Such a delta has every fact.
             if (!offered.isAfter(edition())) {
@@ -525,25 +531,32 @@ Edition offered = hasCharter ? Edition.of(delta) : edition();
                 tombstonesThrough(purged).forEach(this::forget);
             }
             NavigableSet<String> changed = facts.takeChanged();
-if (isHistorySaved()  && changed.stream().allMatch(this::mayBeAppended)) { file.append(changed.stream().map(this::factAt).toList()); }
-else { var unused = isHistorySaved() ? file.save() : saveHistory(historyId()); }
-tellListeners(changed);
+            if (isHistorySaved() && changed.stream().allMatch(this::mayBeAppended)) {
+                file.append(changed.stream().map(this::factAt).toList());
+            } else {
+                var unused = isHistorySaved() ? file.save() : saveHistory(historyId());
+            }
+            tellListeners(changed);
         }
     }
 
     /** An appended fact leaves its earlier value in the file, so nothing is appended that erases a name or a secret. */
-private boolean mayBeAppended(String key) {
-return !factAt(key).isRemoved() && APPENDED.stream().anyMatch(kind -> key.startsWith(kind.prefix())); }
+    private boolean mayBeAppended(String key) {
+        return !factAt(key).isRemoved() && APPENDED.stream().anyMatch(kind -> key.startsWith(kind.prefix()));
+    }
 
-private CompletableFuture<Void> saveHistory(long id) {
+    private CompletableFuture<Void> saveHistory(long id) {
         return file.saveAtOnce().thenRun(() -> {
             savedHistoryId = id;
             if (!isHistorySaved()) {
                 var unused = saveHistory(historyId());
-            } tellListeners(Collections.emptyNavigableSet()); });
+            }
+            tellListeners(Collections.emptyNavigableSet());
+        });
     }
 
-    private void tellListeners(NavigableSet<String> changed) { List.copyOf(listeners).forEach(listener -> listener.accept(changed));
+    private void tellListeners(NavigableSet<String> changed) {
+        List.copyOf(listeners).forEach(listener -> listener.accept(changed));
     }
 
     /** Completes once a restart can no longer take this copy back to before the call. */
@@ -612,7 +625,7 @@ private CompletableFuture<Void> saveHistory(long id) {
     }
 
     private void clear() {
-        
+
         facts.clear();
         List.of(members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
         tables = Tables.NONE;
@@ -688,7 +701,7 @@ private CompletableFuture<Void> saveHistory(long id) {
     }
 
     private void indexFeed(int id) {
-        
+
         Map<Fact, Layout> decoded = Objects.requireNonNullElse(layouts.remove(id), new IdentityHashMap<>());
         Feed old = feedsById.remove(id);
         if (old != null) {

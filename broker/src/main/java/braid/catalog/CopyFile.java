@@ -1,9 +1,5 @@
 package braid.catalog;
 
-import braid.wire.MalformedException;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Loop;
@@ -15,11 +11,15 @@ import braid.model.ErrorCode;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import braid.wire.Records;
 import braid.wire.StoredVersion;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +36,11 @@ final class CopyFile {
     private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
     private static final String NEXT_NAME = "catalog.next";
     private static final int MARK = 0x42_43_41_54; // BCAT
-    
+
     private static final int CHECKSUM_BYTES = 4;
 
-/** Each part begins on a page of its own, so that a torn write harms no earlier one. */
-private static final int PAGE_BYTES = 4096;
+    /** Each part begins on a page of its own, so that a torn write harms no earlier one. */
+    private static final int PAGE_BYTES = 4096;
 
     /** Keeps a burst of changes, as when a thousand nodes join, from rewriting the file for each. */
     private static final long PAUSE_MICROS = 200_000;
@@ -60,12 +60,12 @@ private static final int PAGE_BYTES = 4096;
     private Loop.@Nullable Timer pause;
     private boolean busy;
     private boolean isUrgent;
-private List<Fact> unsaved = new ArrayList<>();
+    private List<Fact> unsaved = new ArrayList<>();
 
-// The worker's.
-private int fileBytes;
-/** Nothing is appended beyond this size, which is 0 unless this process knows that the file has all earlier facts. */
-private long mostFileBytes;
+    // The worker's.
+    private int fileBytes;
+    /** Nothing is appended beyond this size, which is 0 unless this process knows that the file has all earlier facts. */
+    private long mostFileBytes;
 
     CopyFile(Host host, int node, Supplier<List<Fact>> facts, Supplier<String> historyName) {
         this.host = host;
@@ -121,33 +121,58 @@ private long mostFileBytes;
             return null;
         }
         Map<String, Fact> all = new TreeMap<>();
-Content last = null;
-for (Bytes part = partAt(bytes, 0); part != null; part = partAt(bytes, nextPage(part.offset() + part.length()))) {
-last = contentOf(part); last.facts.forEach(fact -> all.put(fact.key(), fact)); }
-if (last == null) { LOG.warn("The copy of the catalog on this disk is damaged, and will be fetched again"); return null; }
-return new Content(last.node, List.copyOf(all.values())); }
+        Content last = null;
+        for (Bytes part = partAt(bytes, 0);
+                part != null;
+                part = partAt(bytes, nextPage(part.offset() + part.length()))) {
+            last = contentOf(part);
+            last.facts.forEach(fact -> all.put(fact.key(), fact));
+        }
+        if (last == null) {
+            LOG.warn("The copy of the catalog on this disk is damaged, and will be fetched again");
+            return null;
+        }
+        return new Content(last.node, List.copyOf(all.values()));
+    }
 
-/** Returns null unless a sound part begins there. */
-private static @Nullable Bytes partAt(Bytes file, int start) { if (start >= file.length()) { return null; }
-ByteReader in = file.slice(start, file.length() - start).reader();
-try {
-if (in.readFixed(4) != MARK) { return null; }
-in.readFixed(2);
-in.skip(in.readLength());
-int length = in.position() - start;
-return file.slice(start, length).checksum() == (int) in.readFixed(CHECKSUM_BYTES) ? file.slice(start, length + CHECKSUM_BYTES) : null;
-} catch (MalformedException torn) { return null; } }
+    /** Returns null unless a sound part begins there. */
+    private static @Nullable Bytes partAt(Bytes file, int start) {
+        if (start >= file.length()) {
+            return null;
+        }
+        ByteReader in = file.slice(start, file.length() - start).reader();
+        try {
+            if (in.readFixed(4) != MARK) {
+                return null;
+            }
+            in.readFixed(2);
+            in.skip(in.readLength());
+            int length = in.position() - start;
+            return file.slice(start, length).checksum() == (int) in.readFixed(CHECKSUM_BYTES)
+                    ? file.slice(start, length + CHECKSUM_BYTES)
+                    : null;
+        } catch (MalformedException torn) {
+            return null;
+        }
+    }
 
-private static int nextPage(int offset) { return (offset + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES; }
+    private static int nextPage(int offset) {
+        return (offset + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES;
+    }
 
-private static Bytes partOf(Content content) {
-ByteWriter out = new ByteWriter(); out.writeFixed(MARK, 4); out.writeFixed(StoredVersion.CURRENT, 2); Records.write(out, Content.class, content); out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
-return out.view(); }
+    private static Bytes partOf(Content content) {
+        ByteWriter out = new ByteWriter();
+        out.writeFixed(MARK, 4);
+        out.writeFixed(StoredVersion.CURRENT, 2);
+        Records.write(out, Content.class, content);
+        out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
+        return out.view();
+    }
 
-private static Content contentOf(Bytes part) {
-ByteReader in = part.reader();
-in.readFixed(4);
-long format = in.readFixed(2);
+    private static Content contentOf(Bytes part) {
+        ByteReader in = part.reader();
+        in.readFixed(4);
+        long format = in.readFixed(2);
         if (format > StoredVersion.CURRENT) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
@@ -170,9 +195,14 @@ long format = in.readFixed(2);
     }
 
     /** Soon saves the facts of one change, which has set and removed no others. */
-void append(List<Fact> news) { unsaved.addAll(news); if (!busy) { saveWanted(); } }
+    void append(List<Fact> news) {
+        unsaved.addAll(news);
+        if (!busy) {
+            saveWanted();
+        }
+    }
 
-/** Does the same as {@link #save} without the pause after the last save. */
+    /** Does the same as {@link #save} without the pause after the last save. */
     CompletableFuture<Void> saveAtOnce() {
         CompletableFuture<Void> saved = save();
         isUrgent = wanted != null;
@@ -188,32 +218,41 @@ void append(List<Fact> news) { unsaved.addAll(news); if (!busy) { saveWanted(); 
         isUrgent = false;
         CompletableFuture<Void> saved = wanted;
         wanted = null;
-        List<Fact> news = unsaved; unsaved = new ArrayList<>();
-busy = saved != null || !news.isEmpty(); if (!busy) { return; }
-String name = historyName.get();
-boolean appends = saved == null && name.equals(savedName);
-Content content = new Content(node, appends ? news : facts.get());
+        List<Fact> news = unsaved;
+        unsaved = new ArrayList<>();
+        busy = saved != null || !news.isEmpty();
+        if (!busy) {
+            return;
+        }
+        String name = historyName.get();
+        boolean appends = saved == null && name.equals(savedName);
+        Content content = new Content(node, appends ? news : facts.get());
         Futures.whenDone(
                 host.loop(),
                 host.worker("catalog").submit(() -> appends ? writeMore(content) : write(content, name)),
                 written -> {
                     pause = host.loop().schedule(isUrgent ? 0 : PAUSE_MICROS, this::saveWanted);
                     CompletableFuture<Void> durable = written ? CompletableFuture.completedFuture(null) : save();
-if (saved != null) { Futures.whenDone(host.loop(), durable, saved::complete, saved::completeExceptionally); }
+                    if (saved != null) {
+                        Futures.whenDone(host.loop(), durable, saved::complete, saved::completeExceptionally);
+                    }
                 },
                 host.loop()::fail);
     }
 
     /** Returns false if there is no room, which leaves the older copy in place. */
-    private boolean write(Content content, String name) throws IOException { mostFileBytes = 0;
-// A crash must leave no copy that passes for another history's, as one does until its restore is recorded.
+    private boolean write(Content content, String name) throws IOException {
+        mostFileBytes = 0;
+        // A crash must leave no copy that passes for another history's, as one does until its restore is recorded.
         if (!name.equals(CatalogCopy.branchIn(content.facts).name()) && !writeName(name)) {
-            return false; }
-Bytes part = partOf(content);
-Disk disk = host.disk();
+            return false;
+        }
+        Bytes part = partOf(content);
+        Disk disk = host.disk();
         try {
             try (Disk.File file = disk.create(NEXT_NAME)) {
-                file.write(0, part); file.truncate(part.length());
+                file.write(0, part);
+                file.truncate(part.length());
                 file.sync();
             }
             disk.rename(NEXT_NAME, NAME);
@@ -226,20 +265,32 @@ Disk disk = host.disk();
             savedCluster = id;
         }
         fileBytes = part.length();
-mostFileBytes = writeName(name) && id == savedCluster ? 2L * fileBytes : 0; return true; }
+        mostFileBytes = writeName(name) && id == savedCluster ? 2L * fileBytes : 0;
+        return true;
+    }
 
-/** Returns false if the file must be replaced instead: it may lack something, it would have doubled, or there is no room. */
-private boolean writeMore(Content news) throws IOException {
-Bytes part = partOf(news);
-long most = mostFileBytes;
-mostFileBytes = 0;
-int start = nextPage(fileBytes);
-if (start + part.length() > most) { return false; }
-try (Disk.File file = host.disk().open(NAME)) {
-if (file.size() != fileBytes) { return false; }
-file.write(start, part); file.sync();
-} catch (Disk.FullException | NoSuchFileException unusable) { return false; }
-fileBytes = start + part.length(); mostFileBytes = most; return true; }
+    /** Returns false if the file must be replaced instead: it may lack something, it would have doubled, or there is no room. */
+    private boolean writeMore(Content news) throws IOException {
+        Bytes part = partOf(news);
+        long most = mostFileBytes;
+        mostFileBytes = 0;
+        int start = nextPage(fileBytes);
+        if (start + part.length() > most) {
+            return false;
+        }
+        try (Disk.File file = host.disk().open(NAME)) {
+            if (file.size() != fileBytes) {
+                return false;
+            }
+            file.write(start, part);
+            file.sync();
+        } catch (Disk.FullException | NoSuchFileException unusable) {
+            return false;
+        }
+        fileBytes = start + part.length();
+        mostFileBytes = most;
+        return true;
+    }
 
     private boolean writeName(String name) throws IOException {
         if (!name.equals(savedName) && HistoryName.write(host.disk(), name)) {

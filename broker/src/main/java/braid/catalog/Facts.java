@@ -19,10 +19,11 @@ final class Facts {
     private final NavigableSet<Fact> byStamp = new TreeSet<>(OLDEST_FIRST);
     private final NavigableMap<String, Fact> tombstones = new TreeMap<>();
     private NavigableSet<String> changed = new TreeSet<>();
-private long bytes;
+    private long bytes;
 
     void put(Fact fact) {
-        remove(fact.key()); changed.add(fact.key());
+        remove(fact.key());
+        changed.add(fact.key());
         // A value that came in a message shares the whole message's array.
         Fact own = new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy()));
         byKey.put(own.key(), own);
@@ -35,7 +36,8 @@ private long bytes;
 
     void remove(String key) {
         Fact old = byKey.remove(key);
-        if (old != null) { changed.add(key);
+        if (old != null) {
+            changed.add(key);
             byStamp.remove(old);
             tombstones.remove(key);
             bytes -= sizeOf(old);
@@ -43,9 +45,14 @@ private long bytes;
     }
 
     /** Returns the keys that have been set or removed since the last call. */
-NavigableSet<String> takeChanged() { NavigableSet<String> keys = changed; changed = new TreeSet<>(); return keys; }
+    NavigableSet<String> takeChanged() {
+        NavigableSet<String> keys = changed;
+        changed = new TreeSet<>();
+        return keys;
+    }
 
-void clear() { changed.addAll(byKey.keySet());
+    void clear() {
+        changed.addAll(byKey.keySet());
         byKey.clear();
         byStamp.clear();
         tombstones.clear();

@@ -1,15 +1,14 @@
 package braid.catalog;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collections;
 import braid.model.BraidException;
 import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +48,19 @@ public record Keeping(
     }
 
     /** Returns the ids of the tables whose topics are compacted. The set follows the catalog, and any thread may read it. */
-public static Set<Integer> followCompacted(Catalog catalog) {
-Set<Integer> tables = ConcurrentHashMap.newKeySet();
-Consumer<Keeping> note = keeping -> { if (keeping.compaction != null) { tables.add(keeping.table); } else { tables.remove(keeping.table); } };
-catalog.all(KIND, "").forEach(note);
-catalog.onChange(KIND, table -> note.accept(of(catalog, Integer.parseInt(table))));
-return Collections.unmodifiableSet(tables); }
+    public static Set<Integer> followCompacted(Catalog catalog) {
+        Set<Integer> tables = ConcurrentHashMap.newKeySet();
+        Consumer<Keeping> note = keeping -> {
+            if (keeping.compaction != null) {
+                tables.add(keeping.table);
+            } else {
+                tables.remove(keeping.table);
+            }
+        };
+        catalog.all(KIND, "").forEach(note);
+        catalog.onChange(KIND, table -> note.accept(of(catalog, Integer.parseInt(table))));
+        return Collections.unmodifiableSet(tables);
+    }
 
     /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
     public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {

@@ -1,9 +1,8 @@
 package braid.catalog;
 
-import braid.model.PartitionIds;
-import java.util.NavigableMap;
 import braid.model.ClusterSettings;
 import braid.model.Feed;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.TableRetention;
 import braid.model.TableStamps;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
@@ -51,7 +51,9 @@ public final class RetentionRules {
                 .sorted()
                 .distinct()
                 .toArray();
-        this.withSizes = byTable.keySet().stream().filter(table -> of(table).limitsSize()).toList();
+        this.withSizes = byTable.keySet().stream()
+                .filter(table -> of(table).limitsSize())
+                .toList();
     }
 
     /** Reads the rule of every table that has one. Returns null while the cluster has no settings. */
@@ -99,9 +101,12 @@ public final class RetentionRules {
 
     /** Returns whether any table has a size of its own. */
     public boolean limitTables() {
-        return !withSizes.isEmpty(); }
+        return !withSizes.isEmpty();
+    }
 
-public List<Integer> tablesWithSizes() { return withSizes; }
+    public List<Integer> tablesWithSizes() {
+        return withSizes;
+    }
 
     public boolean limitAnySize() {
         return limitTables() || cluster.limitsSize();
@@ -141,9 +146,12 @@ public List<Integer> tablesWithSizes() { return withSizes; }
     public Map<TableRetention, PartitionSet> split(PartitionSet partitions) {
         Map<TableRetention, List<PartitionSet>> tablesByRule = new LinkedHashMap<>();
         long[] bounds = partitions.bounds();
-for (int i = 0; i < bounds.length; i += 2) {
-byTable.subMap(PartitionIds.table(bounds[i]), true, PartitionIds.table(bounds[i + 1] - 1), true)
-.forEach((table, rule) -> tablesByRule.computeIfAbsent(rule, first -> new ArrayList<>()).add(PartitionSet.ofTables(table))); }
+        for (int i = 0; i < bounds.length; i += 2) {
+            byTable.subMap(PartitionIds.table(bounds[i]), true, PartitionIds.table(bounds[i + 1] - 1), true)
+                    .forEach((table, rule) -> tablesByRule
+                            .computeIfAbsent(rule, first -> new ArrayList<>())
+                            .add(PartitionSet.ofTables(table)));
+        }
         Map<TableRetention, PartitionSet> parts = new LinkedHashMap<>();
         tablesByRule.forEach((rule, tables) -> parts.put(rule, partitions.intersection(PartitionSet.union(tables))));
         PartitionSet rest = partitions.without(PartitionSet.union(parts.values()));

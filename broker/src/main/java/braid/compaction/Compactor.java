@@ -1,14 +1,11 @@
 package braid.compaction;
 
-import braid.catalog.DroppedTables;
-import java.util.LinkedHashMap;
-import java.util.EnumMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.catalog.DroppedTables;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
-import braid.catalog.RetentionRules;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.compaction.CompactionProtocol.ReadImportState;
 import braid.compaction.CompactionProtocol.ValueTrouble;
@@ -26,8 +23,10 @@ import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,11 +52,11 @@ final class Compactor {
 
     private static final long STALLED_MICROS = 60_000_000;
 
-/** The end of a file concerns all of a shard's tables at once. So they are reviewed a few at a time, and rewritten in turns. */
-private static final int REVIEWS_A_STEP = 32;
+    /** The end of a file concerns all of a shard's tables at once. So they are reviewed a few at a time, and rewritten in turns. */
+    private static final int REVIEWS_A_STEP = 32;
 
-private static final long STEP_MICROS = 5_000;
-private static final int REWRITES_OF_A_LANE = 4;
+    private static final long STEP_MICROS = 5_000;
+    private static final int REWRITES_OF_A_LANE = 4;
 
     /** All that can make work for a table that had none. */
     private record Trigger(long term, long openStart, TableStamps trims, long drops, long period) {}
@@ -77,8 +76,8 @@ private static final int REWRITES_OF_A_LANE = 4;
     private final Map<Shard, Trigger> seen = new LinkedHashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
     private final Set<TableValues> toReview = new LinkedHashSet<>();
-private final Map<Shard, Map<Lane, JobLimit>> turns = new HashMap<>();
-private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
+    private final Map<Shard, Map<Lane, JobLimit>> turns = new HashMap<>();
+    private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
     private final Map<TableValues, Long> nextErasureAt = new HashMap<>();
     private final Map<Job, Stall> stalls = new HashMap<>();
     private final Set<TableValues> incomplete = new HashSet<>();
@@ -87,9 +86,9 @@ private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
     private final Map<Job, List<ValueFile>> merging = new HashMap<>();
 
     private long drops;
-private boolean isStepDue;
+    private boolean isStepDue;
 
-Compactor(NodeContext context, Shards shards, ValueFolder folder) {
+    Compactor(NodeContext context, Shards shards, ValueFolder folder) {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
@@ -102,8 +101,12 @@ Compactor(NodeContext context, Shards shards, ValueFolder folder) {
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
 
         context.catalog().onChange(DroppedTables.KIND, all -> drops++);
-context.catalog().onChange(Keeping.KIND, table -> seen.keySet().forEach(shard -> due.add(new TableValues(shard, Integer.parseInt(table)))));
-shards.observe(new Shards.Observer() {
+        context.catalog()
+                .onChange(
+                        Keeping.KIND,
+                        table -> seen.keySet()
+                                .forEach(shard -> due.add(new TableValues(shard, Integer.parseInt(table)))));
+        shards.observe(new Shards.Observer() {
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
                 TableValues.tablesOf(changed).forEach(table -> due.add(new TableValues(shard, table)));
@@ -117,17 +120,30 @@ shards.observe(new Shards.Observer() {
         nextErasureAt.values().removeIf(at -> at <= context.loop().nowMicros());
         shards.all().stream().filter(this::isLed).forEach(this::lookForWork);
         turns.keySet().retainAll(seen.keySet());
-toReview.addAll(due); due.clear(); reviewSome();
+        toReview.addAll(due);
+        due.clear();
+        reviewSome();
         aging.round();
 
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }
 
     private void reviewSome() {
-for (int i = 0; i < REVIEWS_A_STEP && !toReview.isEmpty(); i++) { TableValues next = toReview.iterator().next(); toReview.remove(next); review(next); }
-if (!toReview.isEmpty() && !isStepDue) { isStepDue = true; context.loop().schedule(STEP_MICROS, () -> { isStepDue = false; reviewSome(); }); } }
+        for (int i = 0; i < REVIEWS_A_STEP && !toReview.isEmpty(); i++) {
+            TableValues next = toReview.iterator().next();
+            toReview.remove(next);
+            review(next);
+        }
+        if (!toReview.isEmpty() && !isStepDue) {
+            isStepDue = true;
+            context.loop().schedule(STEP_MICROS, () -> {
+                isStepDue = false;
+                reviewSome();
+            });
+        }
+    }
 
-/** Completes once the files have all of a table's changes up to a closed stamp. */
+    /** Completes once the files have all of a table's changes up to a closed stamp. */
     CompletableFuture<?> flushThrough(TableValues values, long stamp) {
         return Steps.repeat(
                 context.loop(),
@@ -163,7 +179,7 @@ if (!toReview.isEmpty() && !isStepDue) { isStepDue = true; context.loop().schedu
 
     private void lookForWork(Shard shard) {
         Manifest history = shard.logs().history().latest();
-        
+
         Trigger now = new Trigger(
                 shard.replica().term(),
                 history.openStart(),
@@ -230,15 +246,23 @@ if (!toReview.isEmpty() && !isStepDue) { isStepDue = true; context.loop().schedu
     private CompletableFuture<?> flush(TableValues values) {
         BraidException full = shards.lackOfRoom(values.shard());
         return run(
-                values, Lane.FLUSH, () -> full == null ? inTurn(values, Lane.FLUSH, () -> rewriter.flush(values)) : CompletableFuture.failedFuture(full));
+                values,
+                Lane.FLUSH,
+                () -> full == null
+                        ? inTurn(values, Lane.FLUSH, () -> rewriter.flush(values))
+                        : CompletableFuture.failedFuture(full));
     }
 
     /** Each shard has its own turns, so one that is stuck holds up no other. */
-private CompletableFuture<?> inTurn(TableValues values, Lane lane, Supplier<CompletableFuture<?>> work) {
-return turns.computeIfAbsent(values.shard(), shard -> new EnumMap<>(Lane.class)).computeIfAbsent(lane, first -> new JobLimit(context.loop(), REWRITES_OF_A_LANE))
-.run(() -> isLed(values.shard()) ? work.get().thenRun(() -> {}) : Futures.refused(ErrorCode.NOT_LEADER, "The shard's leader has changed.")); }
+    private CompletableFuture<?> inTurn(TableValues values, Lane lane, Supplier<CompletableFuture<?>> work) {
+        return turns.computeIfAbsent(values.shard(), shard -> new EnumMap<>(Lane.class))
+                .computeIfAbsent(lane, first -> new JobLimit(context.loop(), REWRITES_OF_A_LANE))
+                .run(() -> isLed(values.shard())
+                        ? work.get().thenRun(() -> {})
+                        : Futures.refused(ErrorCode.NOT_LEADER, "The shard's leader has changed."));
+    }
 
-private CompletableFuture<?> merge(TableValues values, Lane lane) {
+    private CompletableFuture<?> merge(TableValues values, Lane lane) {
         List<ValueFile> inputs = toMerge(values, lane, values.files());
         if (!inputs.stream().allMatch(file -> folder.hasSound(file.name()))) {
             return Futures.refused(ErrorCode.UNAVAILABLE, "A file is still to be copied.");

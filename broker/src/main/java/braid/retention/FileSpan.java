@@ -33,12 +33,17 @@ final class FileSpan {
             basis = now;
             seenThrough = now.openStart;
             shortest = Long.MAX_VALUE;
-            longest = logs.retainedTables(PartitionSet.ALL).mapToLong(rules::millisOf).max().orElse(0);
+            longest = logs.retainedTables(PartitionSet.ALL)
+                    .mapToLong(rules::millisOf)
+                    .max()
+                    .orElse(0);
         }
-        logs.tablesChangedAfter(PartitionSet.ALL, seenThrough).mapToLong(rules::millisOf).forEach(millis -> {
-            shortest = Math.min(shortest, millis);
-            longest = Math.max(longest, millis);
-        });
+        logs.tablesChangedAfter(PartitionSet.ALL, seenThrough)
+                .mapToLong(rules::millisOf)
+                .forEach(millis -> {
+                    shortest = Math.min(shortest, millis);
+                    longest = Math.max(longest, millis);
+                });
         seenThrough = logs.lastStamp();
         return Math.max(shortest / Retention.FILES_PER_RETENTION, Math.min(usual, longest / MOST_FILES_PER_RETENTION));
     }

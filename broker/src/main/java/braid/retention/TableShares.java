@@ -1,13 +1,13 @@
 package braid.retention;
 
-import braid.model.PartitionIds;
-import java.util.Arrays;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.history.StoredFile;
+import braid.model.PartitionIds;
 import braid.model.Stamps;
 import braid.model.TableRetention;
 import braid.model.TableStamps;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,10 @@ final class TableShares {
         long total;
 
         Usage(int table) {
-            this.table = table; Arrays.setAll(bytes, shard -> shards.get(shard).sizes().bytesByTable().getOrDefault(table, 0L)); total = Arrays.stream(bytes).sum();
+            this.table = table;
+            Arrays.setAll(
+                    bytes, shard -> shards.get(shard).sizes().bytesByTable().getOrDefault(table, 0L));
+            total = Arrays.stream(bytes).sum();
         }
 
         int largestShard() {
@@ -65,17 +68,28 @@ final class TableShares {
     /** Takes histories whose sizes have been measured. */
     TableShares(List<History> shards) {
         this.shards = shards;
-this.totalBytes = shards.stream().mapToLong(shard -> shard.sizes().keptBytes()).sum(); }
+        this.totalBytes =
+                shards.stream().mapToLong(shard -> shard.sizes().keptBytes()).sum();
+    }
 
-/** Takes the tables with ids in a range into account. While the node is within its size, most never are. */
-private void consider(int first, int last) {
-for (History shard : shards) { shard.sizes().bytesByTable().subMap(first, true, last, true).keySet().forEach(table -> byTable.computeIfAbsent(table, Usage::new)); } }
+    /** Takes the tables with ids in a range into account. While the node is within its size, most never are. */
+    private void consider(int first, int last) {
+        for (History shard : shards) {
+            shard.sizes()
+                    .bytesByTable()
+                    .subMap(first, true, last, true)
+                    .keySet()
+                    .forEach(table -> byTable.computeIfAbsent(table, Usage::new));
+        }
+    }
 
     /** Cuts each table down to its own size, and a dropped one to nothing. */
     void limitTables(RetentionRules rules) {
-rules.tablesWithSizes().forEach(table -> consider(table, table));
-long[] dropped = rules.dropped().ids().bounds();
-for (int i = 0; i < dropped.length; i += 2) { consider(PartitionIds.table(dropped[i]), PartitionIds.table(dropped[i + 1] - 1)); }
+        rules.tablesWithSizes().forEach(table -> consider(table, table));
+        long[] dropped = rules.dropped().ids().bounds();
+        for (int i = 0; i < dropped.length; i += 2) {
+            consider(PartitionIds.table(dropped[i]), PartitionIds.table(dropped[i + 1] - 1));
+        }
         for (Usage usage : byTable.values()) {
             TableRetention own = rules.of(usage.table);
             long limit = rules.dropped().contains(usage.table) ? 0 : own.limitsSize() ? own.bytes() : Long.MAX_VALUE;
@@ -91,9 +105,11 @@ for (int i = 0; i < dropped.length; i += 2) { consider(PartitionIds.table(droppe
                 shards.stream().mapToLong(shard -> shard.sizes().emptyBytes()).sum();
         long overhead =
                 empty + shards.stream().mapToLong(History::openFileBytes).sum();
-        if (totalBytes + overhead <= limitBytes) { return true; }
-consider(0, Integer.MAX_VALUE);
-long share = (limitBytes - Math.min(overhead, limitBytes / OVERHEAD_DIVISOR))
+        if (totalBytes + overhead <= limitBytes) {
+            return true;
+        }
+        consider(0, Integer.MAX_VALUE);
+        long share = (limitBytes - Math.min(overhead, limitBytes / OVERHEAD_DIVISOR))
                 / Math.max(
                         1,
                         byTable.values().stream()

@@ -10,7 +10,6 @@ import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.model.TableRetention;
 import braid.model.TableStamps;
-import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.retention.RetentionProtocol.HeadStart;
 import braid.retention.RetentionProtocol.TrimPending;
@@ -36,8 +35,6 @@ final class TrimProposer {
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
     private static final long PATIENCE_MICROS = 500_000;
 
-    
-
     private record Heard(Wish wish, long atMicros) {}
 
     /** A trim that was decided on, which waits for the promises made before that. Age alone would go as far as {@code lapsed}. */
@@ -49,7 +46,7 @@ final class TrimProposer {
     private final Map<Integer, Heard> heard = new TreeMap<>();
 
     private final StampAges ages = new StampAges();
-private final FileSpan fileSpan = new FileSpan();
+    private final FileSpan fileSpan = new FileSpan();
 
     private long fileSpanMillis = Long.MAX_VALUE;
     private long watchedStart = -1;

@@ -42,7 +42,8 @@ class CopyFileTest {
         set("first", "kept");
         List<Fact> kept = List.copyOf(facts.values());
         long sound = size();
-        set("second", "torn"); long full = size();
+        set("second", "torn");
+        long full = size();
         for (long end = size() - 1; end > sound; end -= end > full - 50 ? 1 : 1_000) {
             try (Disk.File stored = host.disk().open(CopyFile.NAME)) {
                 stored.truncate(end);

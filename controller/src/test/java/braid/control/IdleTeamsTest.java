@@ -2,6 +2,9 @@ package braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
+import braid.catalog.Fact;
 import braid.client.Batch;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
@@ -9,6 +12,8 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +95,22 @@ class IdleTeamsTest {
     }
 
     @Test
+    void aNewTableRewritesNoCopyOfTheCatalog() {
+        makeTables(IDLE);
+        cluster.runFor(1_000);
+        long before = cluster.host(0).disk().bytesWritten();
+        for (int i = 0; i < 20; i++) {
+            makeTables(1);
+            cluster.runFor(1_000);
+        }
+
+        assertThat(cluster.host(0).disk().bytesWritten() - before)
+                .isLessThan(5 * cluster.copy(0).bytes());
+        cluster.kill(0);
+        assertThat(factsOnDiskOf(0)).isEqualTo(cluster.copy(1).factsAfter(Edition.NONE));
+    }
+
+    @Test
     void idleTablesAndReadersCostNothing() {
         makeTables(1);
         cluster.runFor(20_000);
@@ -143,6 +164,14 @@ class IdleTeamsTest {
                     .forEach(each -> results.add(cluster.await(each)));
         }
         return results;
+    }
+
+    private List<Fact> factsOnDiskOf(int node) {
+        try {
+            return CatalogCopy.factsOn(cluster.host(node).disk());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private long allocatedBy(Runnable work) {

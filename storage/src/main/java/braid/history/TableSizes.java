@@ -62,7 +62,7 @@ public final class TableSizes {
     private TableStamps removed = TableStamps.NONE;
 
     private long keptBytes;
-private long emptyBytes;
+    private long emptyBytes;
     private boolean lacksTrim;
     private boolean isUsed;
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
@@ -100,10 +100,16 @@ private long emptyBytes;
     }
 
     /** Returns the retained bytes of each table that has any. */
-    public NavigableMap<Integer, Long> bytesByTable() { followTrims(); return Collections.unmodifiableNavigableMap(keptByTable); }
+    public NavigableMap<Integer, Long> bytesByTable() {
+        followTrims();
+        return Collections.unmodifiableNavigableMap(keptByTable);
+    }
 
-/** Returns the sum of those. */
-public long keptBytes() { followTrims(); return keptBytes; }
+    /** Returns the sum of those. */
+    public long keptBytes() {
+        followTrims();
+        return keptBytes;
+    }
 
     /** Returns about how much of a table has been sealed into the open file, since the first {@link #measure}. */
     public long openBytesOf(int table) {
@@ -225,7 +231,8 @@ public long keptBytes() { followTrims(); return keptBytes; }
         files.put(added.file.start(), added);
         emptyBytes += added.tables.length == 0 ? added.file.bytes() : 0;
         for (int at = 0; at < added.tables.length; at++) {
-            keptByTable.merge(added.tables[at], added.bytes[at], Long::sum); keptBytes += added.bytes[at];
+            keptByTable.merge(added.tables[at], added.bytes[at], Long::sum);
+            keptBytes += added.bytes[at];
             if (trims.of(added.tables[at]) >= end) {
                 trim(added, at);
             }
@@ -260,7 +267,8 @@ public long keptBytes() { followTrims(); return keptBytes; }
         if (at >= 0 && file.bytes[at] > 0) {
             long bytes = file.bytes[at];
             keptByTable.computeIfPresent(file.tables[at], (table, kept) -> kept == bytes ? null : kept - bytes);
-            keptBytes -= bytes; file.bytes[at] = 0;
+            keptBytes -= bytes;
+            file.bytes[at] = 0;
             file.keptBytes -= bytes;
             file.trimmedBytes += bytes;
             withTrimmedBytes.put(file.file.start(), file);

@@ -275,12 +275,11 @@ public final class FrontendContext {
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
         compacted = Keeping.followCompacted(catalog);
-Runnable copy = () -> {
+        Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
-            
         };
         catalog.onChange(copy);
         copy.run();
