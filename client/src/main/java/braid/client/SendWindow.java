@@ -1,11 +1,15 @@
 package braid.client;
 
 import braid.link.DelayWindow;
+import braid.model.ErrorCode;
 import braid.model.Limits;
 
 /**
  * How much a session may have on its way to a shard. So a backlog waits in its writer, where it costs nothing, and is
  * not refused by a shard and sent again.
+ *
+ * <p>Slow answers shrink the window, but a writer that has kept its pace did not cause them. So it may keep its <em>usual</em> rate,
+ * that of the times when it had no backlog and quick answers, through a pause or a delay. A flood has no such rate.
  */
 final class SendWindow {
     static final int MIN_BATCH_BYTES = 8 << 10;
@@ -16,26 +20,64 @@ final class SendWindow {
     /** An answer is slow if it takes this much longer than twice the quickest. */
     private static final long SLACK_MICROS = 120_000;
 
+    /** The window covers so long at the usual rate: the backlog of a failover, or the last round trip if that was longer. */
+    private static final long LEAST_COVERED_MICROS = 400_000;
+
+    private static final long MOST_COVERED_MICROS = 2_000_000;
+
+    /** The usual rate is learnt in about this time, and under a backlog it is forgotten in the other. */
+    private static final double MEMORY_MICROS = 1_000_000;
+
+    private static final double BACKLOG_MEMORY_MICROS = 10_000_000;
+
     private final DelayWindow window = new DelayWindow(MIN_BYTES, 2 * MIN_BYTES, MAX_BYTES, 1);
+    private double usualBytesPerMicro;
+    private long coveredMicros = LEAST_COVERED_MICROS;
+    private long savedAt;
+
+    /** After a setback the first batches are likely to be refused too, so few go until one is saved. */
+    private boolean probing;
 
     boolean hasRoom(int bytesSent) {
-        return bytesSent < window.bytes();
+        return bytesSent < bytes();
     }
 
     boolean fits(int batchBytes) {
-        return batchBytes <= window.bytes();
+        return batchBytes <= bytes();
     }
 
     /** Returns the size up to which a batch may be filled. It takes one change of any size. */
     int batchBytes() {
-        return Math.min(Limits.BATCH_BYTES, window.bytes() / 2);
+        return Math.min(Limits.BATCH_BYTES, bytes() / 2);
     }
 
-    void onSaved(int batchBytes, long roundTripMicros, boolean wasFull) {
-        window.onAnswered(batchBytes, roundTripMicros, SLACK_MICROS, wasFull);
+    void onSaved(int batchBytes, long sentAt, long now, boolean wasFull) {
+        window.onAnswered(batchBytes, now - sentAt, SLACK_MICROS, wasFull);
+        boolean isUsual = !wasFull && !window.isSlow(now - sentAt, SLACK_MICROS);
+        usualBytesPerMicro *=
+                Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
+        usualBytesPerMicro += isUsual ? batchBytes / MEMORY_MICROS : 0;
+        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min(now - sentAt, MOST_COVERED_MICROS));
+        savedAt = now;
+        probing = false;
     }
 
     void onSetback() {
         window.reset();
+        probing = true;
+    }
+
+    /** Follows the setback. Only the leader calls a batch late, and it then tells its time, so the next ones are likely to be saved. */
+    void onRefused(ErrorCode why) {
+        if (why == ErrorCode.TIMED_OUT) {
+            probing = false;
+        } else if (why == ErrorCode.OVERLOADED) {
+            usualBytesPerMicro /= 2;
+        }
+    }
+
+    private int bytes() {
+        int usual = (int) Math.min(MAX_BYTES, usualBytesPerMicro * coveredMicros);
+        return probing ? window.bytes() : Math.max(window.bytes(), usual);
     }
 }
