@@ -29,7 +29,8 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * passed its values on asks those of its successors that have some of the given slots.
      */
     @Tag(1485)
-    public record RequireComplete(int shard, List<Integer> tables, long stamp, long fromSlot, long toSlot) implements ToShard<Done> {}
+    public record RequireComplete(int shard, List<Integer> tables, long stamp, long fromSlot, long toSlot)
+            implements ToShard<Done> {}
 
     /**
      * Asks for the next rows of one table as of a position's stamp, from that position up to a partition.

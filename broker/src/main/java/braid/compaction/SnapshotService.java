@@ -121,7 +121,12 @@ final class SnapshotService {
             return Futures.all(move.successors().stream()
                             .filter(next -> next.from() < request.toSlot() && request.fromSlot() < next.to())
                             .map(next -> context.leaders()
-                                    .call(new RequireComplete(next.shard(), List.of(values.table()), point, Math.max(request.fromSlot(), next.from()), Math.min(request.toSlot(), next.to()))))
+                                    .call(new RequireComplete(
+                                            next.shard(),
+                                            List.of(values.table()),
+                                            point,
+                                            Math.max(request.fromSlot(), next.from()),
+                                            Math.min(request.toSlot(), next.to()))))
                             .toList())
                     .thenRun(() -> {});
         }

@@ -1,6 +1,5 @@
 package braid.client;
 
-import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Link;
@@ -9,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;

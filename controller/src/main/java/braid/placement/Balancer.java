@@ -1,6 +1,5 @@
 package braid.placement;
 
-import braid.shard.WriteSampler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -27,6 +26,7 @@ import braid.placement.BalancePolicy.Reading;
 import braid.placement.RangePlanner.OpenShard;
 import braid.shard.ShardLoad;
 import braid.shard.Shards;
+import braid.shard.WriteSampler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -236,7 +236,8 @@ public final class Balancer {
                 shards,
                 usage,
                 loads,
-                map.ranges().size() - shards.size() < Math.min(MOST_ENDED_SHARDS, scales.endedShardsANode() * nodes.size()),
+                map.ranges().size() - shards.size()
+                        < Math.min(MOST_ENDED_SHARDS, scales.endedShardsANode() * nodes.size()),
                 hasSeenFounding
                         && map.version()
                                 == ShardMap.founding(catalog.foundingShards()).version(),

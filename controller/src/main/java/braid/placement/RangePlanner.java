@@ -1,7 +1,5 @@
 package braid.placement;
 
-import java.util.function.ToDoubleFunction;
-import java.util.function.BiPredicate;
 import braid.catalog.RangeMove.Successor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -69,20 +69,23 @@ final class RangePlanner {
         ToDoubleFunction<Integer> excess = at -> loadOf(only(at)) - share * capacityOf(only(at));
         for (Site site : free) {
             // Neighbours share streams, so they do best to share a leader.
-            Comparator<Integer> keepsLeader = Comparator.comparing(
-                    at -> shards.get(at).nodes.equals(site.nodes) && excess.applyAsDouble(at) > share * site.capacity / 2);
-            sites.get(indexes().max(keepsLeader.thenComparingDouble(excess)).orElseThrow()).add(site);
+            Comparator<Integer> keepsLeader = Comparator.comparing(at ->
+                    shards.get(at).nodes.equals(site.nodes) && excess.applyAsDouble(at) > share * site.capacity / 2);
+            sites.get(indexes().max(keepsLeader.thenComparingDouble(excess)).orElseThrow())
+                    .add(site);
         }
     }
 
     private void keepSites(List<Site> free, BiPredicate<OpenShard, Site> fits) {
-        indexes().filter(at -> sites.get(at).isEmpty()).forEach(at -> free.stream()
-                .filter(site -> fits.test(shards.get(at), site))
-                .findFirst()
-                .ifPresent(site -> {
-                    sites.get(at).add(site);
-                    free.remove(site);
-                }));
+        indexes()
+                .filter(at -> sites.get(at).isEmpty())
+                .forEach(at -> free.stream()
+                        .filter(site -> fits.test(shards.get(at), site))
+                        .findFirst()
+                        .ifPresent(site -> {
+                            sites.get(at).add(site);
+                            free.remove(site);
+                        }));
     }
 
     /** Returns the shards that put a node far from its share, each with the load of that node in shares. */

@@ -150,11 +150,14 @@ public final class ReplicaAssigner {
         boolean isStill = holdings.stream().noneMatch(Holding::isMoving);
         Set<Integer> leaving =
                 followsLoad ? leftToBalancer() : mover.hasFailedLately() ? Set.of() : spread.onDrainingNodes();
-        // These take no changes, but keep groups and intakes. Where shards are spread by count, their history stays put.
+        // These take no changes, but keep groups and intakes. Where shards are spread by count, their history stays
+        // put.
         List<Holding> homes = holdings.stream()
                 .filter(holding -> holding.shard() != Catalog.SHARD
                         && holding.shard() < catalog.foundingShards()
-                        && (followsLoad ? !catalog.shardMap().isOpen(holding.shard()) : catalog.shardMap().range(holding.shard()) == null))
+                        && (followsLoad
+                                ? !catalog.shardMap().isOpen(holding.shard())
+                                : catalog.shardMap().range(holding.shard()) == null))
                 .toList();
         return worker.submit(() -> {
             List<Holding> repairs = new PlacementPlanner(
@@ -171,8 +174,7 @@ public final class ReplicaAssigner {
                     : spread.plan().stream()
                             .filter(wanted -> isLed.test(wanted.id()) && (mayEvenOut || leaving.contains(wanted.id())))
                             .toList();
-            return new Plan(
-                    members, holdings, mayEvenOut ? planner.apply(homes).plan() : repairs, moves);
+            return new Plan(members, holdings, mayEvenOut ? planner.apply(homes).plan() : repairs, moves);
         });
     }
 

@@ -166,7 +166,11 @@ class BalancingTest extends Story {
         startFollowingLoad(3);
         IntStream.range(3, nodes).forEach(i -> cluster.addNode());
 
-        await(() -> IntStream.range(0, 12).map(shard -> catalog().replicasOf(shard).get(0)).distinct().count() == 12);
+        await(() -> IntStream.range(0, 12)
+                        .map(shard -> catalog().replicasOf(shard).get(0))
+                        .distinct()
+                        .count()
+                == 12);
     }
 
     private static Plan plan(int nodes, Tuning tuning, Balancing scales) {

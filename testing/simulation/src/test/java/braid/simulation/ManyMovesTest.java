@@ -30,14 +30,22 @@ class ManyMovesTest extends Story {
             wire.accept(envelope, 0);
         });
 
-        world.await(node(0).node().context().leaders()
+        world.await(node(0).node()
+                .context()
+                .leaders()
                 .call(new RequireComplete(0, List.of(orders.id()), stamp, 0, Long.MAX_VALUE)));
 
         assertThat(questions[0]).isBetween(CYCLES, 5 * CYCLES);
     }
 
     private void cutInto(int parts) {
-        List<Integer> open = leaderOf(Catalog.SHARD).node().context().catalog().shardMap().now().shards();
+        List<Integer> open = leaderOf(Catalog.SHARD)
+                .node()
+                .context()
+                .catalog()
+                .shardMap()
+                .now()
+                .shards();
         world.await(cluster.operator.admin().moveShards(open, parts, parts == 1 ? List.of(1, 2, 0) : List.of(2, 0, 1)));
     }
 }

@@ -1,8 +1,8 @@
 package braid.simulation;
 
-import braid.config.NodeConfig.Balancing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.config.NodeConfig.Balancing;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
@@ -41,9 +41,20 @@ class MoveWaitsTest extends Story {
     @Test
     void withALongTickAMoveAddsAtMostOneTickToAnyWait() {
         Tuning usual = Tuning.DEFAULT;
-        Tuning tuning = new Tuning(20_000, usual.windowBytes(), usual.windowsPerFile(), usual.pageBytes(), usual.ringBytes(),
-                usual.historyBytesPerSecond(), usual.readersTogether(), usual.headStartMicros(), usual.catalogBytesBeforePruning());
-        start(new SimCluster.Plan(6, 0, Policy.DEFAULT, tuning.withMoves(Moves.ON.following(Balancing.DEFAULT))), 3000, 16);
+        Tuning tuning = new Tuning(
+                20_000,
+                usual.windowBytes(),
+                usual.windowsPerFile(),
+                usual.pageBytes(),
+                usual.ringBytes(),
+                usual.historyBytesPerSecond(),
+                usual.readersTogether(),
+                usual.headStartMicros(),
+                usual.catalogBytesBeforePruning());
+        start(
+                new SimCluster.Plan(6, 0, Policy.DEFAULT, tuning.withMoves(Moves.ON.following(Balancing.DEFAULT))),
+                3000,
+                16);
         stopwatch = new Stopwatch(this, 4, 2);
         pass(3);
         Duration before = stopwatch.longestWaitIn(Duration.ofSeconds(3));
