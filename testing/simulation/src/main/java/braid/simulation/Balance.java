@@ -57,7 +57,7 @@ final class Balance {
         List<Set<Integer>> sets = catalog.shardMap().now().shards().stream()
                 .map(shard -> Set.copyOf(catalog.replicasOf(shard)))
                 .toList();
-        long ended = catalog.shardMap().ranges().size() - sets.size();
+        int ended = catalog.shardMap().ranges().size() - sets.size();
         long serving = catalog.members().stream().filter(Member::takesReplicas).count();
         return (Set.copyOf(sets).size() == sets.size() || ended >= ENDED_SHARDS_A_NODE * serving)
                 && sets.stream()
