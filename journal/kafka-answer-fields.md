@@ -64,7 +64,7 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | Produce | 3-9 | `responses.partition_responses.base_offset` | The batch's first offset in a table that keeps the producer's partitions. In a hashed table a batch scatters and has none: -1 for Java's client, and far below zero for others, which count up from it. |
 | Produce | 3-9 | `responses.partition_responses.log_append_time_ms` | -1, which says that the topic keeps the producer's timestamps. |
 | Produce | 3-9 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| Produce | 5-9 | `responses.partition_responses.log_start_offset` | -1, "unknown". Finding it would put lookups on the write path, for a token that may have no right to read. Clients use it only with `UNKNOWN_PRODUCER_ID`, which Braid never sends. |
+| Produce | 5-9 | `responses.partition_responses.log_start_offset` | In a pinned table, the start as of at most 20 s ago, or -1 if its shard has not said it within 0.2 s of the first write. In a hashed table -1, like the offset. |
 | Produce | 8-9 | `responses.partition_responses.record_errors.batch_index`, `responses.partition_responses.record_errors.batch_index_error_message` | No entries. A batch is refused whole, with the cause in `error_message`. |
 | Produce | 8-9 | `responses.partition_responses.error_message` | The cause of an error. |
 | Fetch | 4-18 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
@@ -83,12 +83,12 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | Fetch | 11-18 | `responses.partitions.preferred_read_replica` | -1: go on reading here. |
 | Fetch | 4-18 | `responses.partitions.records` | The changes. Batches are Braid's own, so they name no producer, sequence or leader epoch. |
 | Fetch | 16-18 | `node_endpoints.node_id`, `node_endpoints.host`, `node_endpoints.port`, `node_endpoints.rack` | Absent, so a client that is refused asks for metadata. |
-| ListOffsets | 1-6 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
-| ListOffsets | 1-6 | `topics.partitions.error_code` | The outcome. |
-| ListOffsets | 1-6 | `topics.partitions.timestamp` | That of the record found by time; otherwise -1, as on Kafka. |
-| ListOffsets | 1-6 | `topics.partitions.offset` | The end after a commit on every shard, the first offset that will stay readable, or the first record at a time; -1 if no record is that late. Where a size limit has cut kept records off, the beginning is 0, whose fetch fails aloud. |
-| ListOffsets | 2-6 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| ListOffsets | 4-6 | `topics.partitions.leader_epoch` | -1: Braid gives no leader epochs, since offsets are never taken back. |
+| ListOffsets | 1-7 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
+| ListOffsets | 1-7 | `topics.partitions.error_code` | The outcome. |
+| ListOffsets | 1-7 | `topics.partitions.timestamp` | That of the record found by time; otherwise -1, as on Kafka. |
+| ListOffsets | 1-7 | `topics.partitions.offset` | The end after a commit on every shard, the first offset that will stay readable, or the first record at a time; -1 if no record is that late. Where a size limit has cut kept records off, the beginning is 0, whose fetch fails aloud. |
+| ListOffsets | 2-7 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| ListOffsets | 4-7 | `topics.partitions.leader_epoch` | -1: Braid gives no leader epochs, since offsets are never taken back. |
 | Metadata | 3-13 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | Metadata | 0-13 | `brokers.node_id`, `brokers.host`, `brokers.port` | **Was only the coordinators and the client's node.** Every node that serves Kafka clients now. |
 | Metadata | 1-13 | `brokers.rack` | Null, as without `broker.rack`. Racks would steer assignors by replicas, though a client reads everything from one node. |
@@ -160,13 +160,31 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | ApiVersions | 0-3 | `api_keys.api_key`, `api_keys.min_version`, `api_keys.max_version` | What is answered. Three more are listed and refused: Produce 0 to 2, as by Kafka 4, without which librdkafka does not compress; SaslHandshake 0, which clients look for; and ConsumerGroupHeartbeat. |
 | ApiVersions | 1-3 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | ApiVersions | 3 | `supported_features.name`, `supported_features.min_version`, `supported_features.max_version`, `finalized_features_epoch`, `finalized_features.name`, `finalized_features.max_version_level`, `finalized_features.min_version_level`, `zk_migration_ready` | Absent: Braid has none of Kafka's feature levels. |
-| CreateTopics | 2-5 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
-| CreateTopics | 2-5 | `topics.name` | As in the request. |
-| CreateTopics | 2-5 | `topics.error_code` | The outcome. **A dry run passed for a token that may not create the topic.** |
-| CreateTopics | 2-5 | `topics.error_message` | The cause of an error. |
-| CreateTopics | 5 | `topics.num_partitions`, `topics.replication_factor` | **Was a factor of 1, and -1 for both in a dry run.** The topic's partitions, and the cluster's copies. |
-| CreateTopics | 5 | `topics.configs.name`, `topics.configs.value`, `topics.configs.read_only`, `topics.configs.config_source`, `topics.configs.is_sensitive` | **Was empty.** As in DescribeConfigs. |
-| CreateTopics | 5 | `topics.topic_config_error_code` | Absent: whoever may create a topic may see its settings. |
+| CreateTopics | 2-7 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| CreateTopics | 2-7 | `topics.name` | As in the request. |
+| CreateTopics | 2-7 | `topics.error_code` | The outcome. **A dry run passed for a token that may not create the topic.** |
+| CreateTopics | 2-7 | `topics.error_message` | The cause of an error. |
+| CreateTopics | 5-7 | `topics.num_partitions`, `topics.replication_factor` | **Was a factor of 1, and -1 for both in a dry run.** The topic's partitions, and the cluster's copies. |
+| CreateTopics | 5-7 | `topics.configs.name`, `topics.configs.value`, `topics.configs.read_only`, `topics.configs.config_source`, `topics.configs.is_sensitive` | **Was empty.** As in DescribeConfigs. |
+| CreateTopics | 5-7 | `topics.topic_config_error_code` | Absent: whoever may create a topic may see its settings. |
+| CreateTopics | 7 | `topics.topic_id` | The feed's identity and number; zero in a dry run. |
+| DeleteTopics | 1-6 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| DeleteTopics | 1-6 | `responses.name` | As in the request. |
+| DeleteTopics | 6 | `responses.topic_id` | The feed's identity and number; zero in a dry run or beside an error for a name. |
+| DeleteTopics | 1-6 | `responses.error_code` | The outcome. |
+| DeleteTopics | 5-6 | `responses.error_message` | The cause of an error. |
+| DeleteRecords | 0-2 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| DeleteRecords | 0-2 | `topics.name`, `topics.partitions.partition_index` | As in the request. |
+| DeleteRecords | 0-2 | `topics.partitions.low_watermark` | Where the partition now begins. |
+| DeleteRecords | 0-2 | `topics.partitions.error_code` | The outcome. |
+| CreatePartitions | 0-3 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| CreatePartitions | 0-3 | `results.name` | As in the request. |
+| CreatePartitions | 0-3 | `results.error_code` | The outcome. |
+| CreatePartitions | 0-3 | `results.error_message` | The cause of an error. |
+| ShareGroupHeartbeat | 1 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| ShareGroupHeartbeat | 1 | `error_code` | The outcome. |
+| ShareGroupHeartbeat | 1 | `error_message` | The cause of an error. |
+| ShareGroupHeartbeat | 1 | `member_id`, `member_epoch`, `heartbeat_interval_ms`, `assignment.topic_partitions.topic_id`, `assignment.topic_partitions.partitions` | Unset. The error is always `UNSUPPORTED_VERSION`, as from a Kafka that has share groups turned off. |
 | InitProducerId | 0-4 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | InitProducerId | 0-4 | `error_code` | The outcome. |
 | InitProducerId | 0-4 | `producer_id`, `producer_epoch` | A new id, with epoch 0. |

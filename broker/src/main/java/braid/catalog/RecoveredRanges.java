@@ -34,7 +34,7 @@ public final class RecoveredRanges {
 
     /** Returns those for a stream of a feed's first layout. */
     public static Set<Integer> ofKafkaPartition(Catalog catalog, Feed feed, int stream) {
-        return feed.partitionsOf(stream, feed.layouts().get(0), shardsEver(catalog))
+        return feed.partitionsOfKafka(stream, shardsEver(catalog))
                 .keySet();
     }
 }

@@ -261,7 +261,7 @@ final class LagMeter {
     }
 
     private static Map<Integer, PartitionSet> partitionsOf(Place place, Feed feed, SlotShards owners) {
-        return feed.partitionsOf(place.stream, feed.layouts().get(0), owners);
+        return feed.partitionsOfKafka(place.stream, owners);
     }
 
     /** Counts a Kafka partition's changes up to a stamp. */

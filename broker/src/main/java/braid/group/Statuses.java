@@ -142,7 +142,7 @@ final class Statuses {
             Feed feed = catalog.feed(topic);
             int partitions = feed == null || !feed.prefixes().isEmpty()
                     ? 0
-                    : feed.layouts().get(0).streams();
+                    : feed.kafkaPartitions();
             for (int stream = 0; stream < partitions; stream++) {
                 offsets.putIfAbsent(new KafkaPartition(topic, stream), remade.contains(topic) ? 0L : -1L);
             }

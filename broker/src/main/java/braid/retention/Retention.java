@@ -1,5 +1,6 @@
 package braid.retention;
 
+import braid.catalog.DeletedRecords;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.link.Futures;
@@ -108,7 +109,7 @@ public final class Retention {
             return;
         }
         unsaved.round(rules.cluster());
-        TrimWishes wishes = new TrimWishes(rules, all, unsaved);
+        TrimWishes wishes = new TrimWishes(rules, DeletedRecords.trimmableIn(context.catalog()), all, unsaved);
         isMeasuring = true;
         Futures.whenDone(
                 context.loop(),

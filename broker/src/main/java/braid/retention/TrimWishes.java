@@ -1,5 +1,8 @@
 package braid.retention;
 
+import braid.catalog.DeletedRecords;
+import java.util.HashMap;
+import java.util.Map;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.link.Futures;
@@ -14,17 +17,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped. */
+/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped or its records deleted. */
 final class TrimWishes {
     private final RetentionRules rules;
-    private final List<Shard> shards;
+    private final List<DeletedRecords> deleted;
+private final List<Shard> shards;
     private final List<History> histories;
     private final UnsavedSizes unsaved;
 
     /** Whether the tables' sizes are needed. Otherwise files only go whole. */
     private final boolean goesByTable;
 
-    TrimWishes(RetentionRules rules, List<Shard> shards, UnsavedSizes unsaved) {
+    TrimWishes(RetentionRules rules, List<DeletedRecords> deleted, List<Shard> shards, UnsavedSizes unsaved) {
+this.deleted = deleted;
         this.rules = rules;
         this.shards = shards;
         this.unsaved = unsaved;
@@ -62,7 +67,7 @@ final class TrimWishes {
                         roomBytes);
         return IntStream.range(0, shards.size())
                 .mapToObj(at -> {
-                    TableStamps through = dropped(shards.get(at)).atLeast(wholeFiles[at]);
+                    TableStamps through = dropped(shards.get(at)).max(deleted(shards.get(at))).atLeast(wholeFiles[at]);
                     return goesByTable ? histories.get(at).sizes().extend(through.max(shares.through(at))) : through;
                 })
                 .toList();
@@ -106,7 +111,17 @@ final class TrimWishes {
                         .collect(Collectors.toMap(table -> table, table -> ended)));
     }
 
-    private boolean mustEndFile(Shard shard) {
+    private TableStamps deleted(Shard shard) {
+Map<Integer, Long> byTable = new HashMap<>();
+for (DeletedRecords each : deleted) {
+if (shard.logs().retainedTables(PartitionSet.ofTables(each.table())).findAny().isPresent()) {
+shard.logs().history().endedFiles().stream().filter(file -> file.end() <= each.through()).forEach(file -> byTable.merge(each.table(), file.end(), Math::max));
+}
+}
+return TableStamps.of(Stamps.NONE, byTable);
+}
+
+private boolean mustEndFile(Shard shard) {
         History history = shard.logs().history();
         long openStart = history.latest().openStart();
         return isTooLarge(history.openFileBytes(), rules.cluster().retentionBytes())

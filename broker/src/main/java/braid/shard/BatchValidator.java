@@ -74,6 +74,11 @@ final class BatchValidator {
                         throw tooLarge();
                     }
                 }
+                if (table.mayGain(PartitionIds.partition(id))) {
+                    throw new BraidException(
+                            ErrorCode.UNAVAILABLE,
+                            "This node has not heard that table " + table.name() + " has grown.");
+                }
                 tableSum += feed.identity();
                 change.read(in);
                 change.validate(isNamed ? Limits.NAMED_VALUE_BYTES : Limits.VALUE_BYTES);

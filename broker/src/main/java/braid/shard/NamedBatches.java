@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Limits;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +23,7 @@ import java.util.Map;
  * by then. The block moves the mark, so no failure leaves the changes without it.
  */
 final class NamedBatches {
-    private static final int NAME_CHARS = 128;
+    private static final int NAME_CHARS = Limits.NAME_CHARS;
 
     /** A mark that is in the log, and may not be applied yet. */
     private record Proposed(long term, long stamp, Bytes position) {}

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.model.PartitionIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -25,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Answers {@link FindEnds} for one shard. It halves the shard's streams, and passes over each half that has no news. */
+/** Answers {@link FindEnds} for one shard. It halves the shard's Kafka partitions, and passes over each half that has no news. */
 final class ChangedEnds {
     private final Shards shards;
     private final SearchPacer steps;
@@ -110,11 +111,25 @@ final class ChangedEnds {
         TableStamps trims = ExpiryCheck.trimsOf(shard);
         long trimmed =
                 feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
-        return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))
-                .thenApply(changed -> new Ends(through, changed, trimmed, 0));
+        return searchAll().thenApply(changed -> new Ends(through, changed, trimmed, 0));
     }
 
-    private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
+    /** A pinned table may have gained partitions of which this node has not heard. */
+private CompletableFuture<List<StreamEnd>> searchAll() {
+if (!feed.isPinned()) { return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1)); }
+long[] own = feed.tables().get(0).partitionsIn(fromSlot, toSlot).bounds();
+return own.length == 0 ? completedFuture(List.of()) : searchInTurn(PartitionIds.partition(own[0]), PartitionIds.partition(own[1] - 1));
+}
+
+/** In a first layout, each stream has the one range of its own number. */
+private PartitionSet partitionsOf(int lowest, int highest) {
+if (feed.isPinned()) { return PartitionSet.range(PartitionIds.of(feed.id(), lowest), PartitionIds.of(feed.id(), highest + 1)); }
+long from = Math.max(fromSlot, first.starts()[lowest]);
+long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
+return PartitionSet.union(feed.tables().stream().map(table -> table.partitionsIn(from, to)).toList());
+}
+
+private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
         return steps.inTurn(
                 feed.id(),
                 () -> shard.equals(shards.get(shard.id()))
@@ -122,13 +137,8 @@ final class ChangedEnds {
                         : Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has left this node."));
     }
 
-    /** In a first layout, each stream has the one range of its own number. */
     private CompletableFuture<List<StreamEnd>> search(int lowest, int highest) {
-        long from = Math.max(fromSlot, first.starts()[lowest]);
-        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
-        PartitionSet partitions = PartitionSet.union(feed.tables().stream()
-                .map(table -> table.partitionsIn(from, to))
-                .toList());
+PartitionSet partitions = partitionsOf(lowest, highest);
         if (!shard.logs().hasChangedAfter(partitions, after)) {
             return completedFuture(List.of());
         }

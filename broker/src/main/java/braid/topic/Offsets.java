@@ -1,5 +1,8 @@
 package braid.topic;
 
+import braid.catalog.DeletedRecords;
+import java.util.EnumSet;
+import java.util.Set;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -62,6 +65,11 @@ final class Offsets {
     /** Skipping this many changes costs a reader less than another step of the search. */
     private static final long NEAR_CHANGES = 500;
 
+    private static final long EXACTLY = -1;
+
+private static final Set<Goal> STARTS =
+            EnumSet.of(Goal.EARLIEST, Goal.GIVEN_EARLIEST, Goal.RECENT_GIVEN_EARLIEST, Goal.FIRST_KEPT, Goal.TRIMMED);
+
     private static final long FIRST_STRIDE = Stamps.ofMillis(250);
 
     private record Point(long changes, long stamp, long stranded, boolean isTrimmedBySize) {
@@ -87,7 +95,7 @@ final class Offsets {
     private Offsets(NodeContext context, EraStarts eraStarts, ShardMap map, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
                 || stream < 0
-                || stream >= feed.layouts().get(0).streams()) {
+                || stream >= feed.kafkaPartitions()) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "'%s' has no Kafka partition %d.".formatted(feed.name(), stream));
         }
@@ -190,7 +198,10 @@ final class Offsets {
 
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
-        CompletableFuture<Point> found = switch (request.goal()) {
+        CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream().map(recovery -> keptBy(recovery, recoveries)).toList())
+.thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps));
+long deletedBelow = DeletedRecords.of(context.catalog(), feed.id()).offsetIn(stream);
+CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> startOfValuesOr(true, () -> lastingEarliest(request.given()));
             case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST -> startOfValuesOr(true, () -> givenEarliest(request));
             case FIRST_KEPT -> startOfValuesOr(false, () -> earliestUnlessAt(request.given()));
@@ -199,26 +210,31 @@ final class Offsets {
             case RECENT -> recent();
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
             case STAMP_TIME -> within((first, last) -> from(Stamps.ofMillis(request.given()), first, last));
-            case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last));
+            case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, true));
+case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
+case DELETABLE -> numbering.thenCompose(known -> within((first, last) -> lastBefore(
+Numbering.countAt(known.positionsBelow(Math.max(deletedBelow, request.given())), gaps), request.position().stamp(), first, last)));
             case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
-        List<CompletableFuture<Long>> eras = bases.recoveries().stream()
-                .map(recovery -> keptBy(recovery, recoveries))
-                .toList();
-        return found.thenCombine(
-                Futures.all(eras),
-                (point, kept) -> new Offset(
-                        point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps),
-                        point.stamp,
-                        recoveries.size(),
-                        kept,
-                        bases.first(),
-                        bases.bases(),
-                        point.stranded,
-                        point.isTrimmedBySize,
-                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
-                        gaps));
+        return found.thenCombine(numbering, (point, known) -> {
+long position = point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps);
+long deleted = known.positionsBelow(deletedBelow);
+boolean isDeleted = deletedBelow > 0 && STARTS.contains(request.goal()) && position != Offset.NONE && position <= deleted;
+return new Offset(isDeleted ? deleted : position, point.stamp, recoveries.size(), known.eras(), bases.first(), bases.bases(),
+isDeleted ? 0 : point.stranded, !isDeleted && point.isTrimmedBySize, request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT, gaps);
+});
+}
+
+/** Returns the last point that is not beyond a position, nor beyond a stamp. */
+    private CompletableFuture<Point> lastBefore(long position, long atMost, Point first, Point last) {
+        if (position < first.changes() || atMost <= first.stamp()) {
+            return completedFuture(first);
+        }
+        return (atMost < last.stamp() ? at(atMost) : completedFuture(last))
+                .thenCompose(limit -> position >= limit.changes()
+                        ? completedFuture(limit)
+                        : search(position, first, limit, FIRST_STRIDE, EXACTLY));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
@@ -377,14 +393,11 @@ final class Offsets {
     }
 
     /**
-     * Is refused like a search by the time of saving. What else was trimmed may have had any timestamp, as may a change that
+     * A strict search is refused like one by the time of saving. What else was trimmed may have had any timestamp, as may a change that
      * a leap of the clocks has dated in the future.
      */
-    private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
-        return ShardDates.of(context, counts.partitionsIn(map).keySet())
-                .thenCompose(byShard -> {
-                    long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
-                    return from(due, first, last)
+    private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last, boolean isStrict) { return ShardDates.of(context, counts.partitionsIn(map).keySet()).thenCompose(byShard -> { long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
+                    return (isStrict ? from(due, first, last) : completedFuture(first))
                             .thenCompose(kept -> counts.each(map.above(first.stamp()), (shard, set) -> {
                                 Dates dates = requireNonNull(byShard.get(shard));
                                 long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
@@ -430,20 +443,20 @@ final class Offsets {
                     ErrorCode.CURSOR_EXPIRED,
                     "Offset %d has passed retention; the oldest kept is %d.".formatted(offset, first.changes()));
         }
-        return offset >= last.changes() ? completedFuture(last) : search(offset, first, last, FIRST_STRIDE);
+        return offset >= last.changes() ? completedFuture(last) : search(offset, first, last, FIRST_STRIDE, NEAR_CHANGES);
     }
 
     /** Steps back in growing strides, since most readers are near the end, and then halves. */
-    private CompletableFuture<Point> search(long offset, Point below, Point above, long stride) {
+    private CompletableFuture<Point> search(long offset, Point below, Point above, long stride, long nearChanges) {
         long width = above.stamp() - below.stamp();
-        if (offset - below.changes() <= NEAR_CHANGES || width <= 1) {
+        if (offset - below.changes() <= nearChanges || width <= 1) {
             return completedFuture(below);
         }
         long step = Math.min(stride, width / 2);
         return at(above.stamp() - step)
                 .thenCompose(probe -> probe.changes() <= offset
-                        ? search(offset, probe, above, step)
-                        : search(offset, below, probe, Math.min(step, Long.MAX_VALUE / 4) * 4));
+                        ? search(offset, probe, above, step, nearChanges)
+                        : search(offset, below, probe, Math.min(step, Long.MAX_VALUE / 4) * 4, nearChanges));
     }
 
     private CompletableFuture<Point> atHighest(

@@ -35,14 +35,14 @@ final class ReplicaQueries {
         long stamp = Stamps.ofMillis(Math.max(1, request.line().millis())) - 1;
         return context.catalog().requireFeed(request.feed()).thenCompose(feed -> {
             if (request.stream() < 0
-                    || request.stream() >= feed.layouts().get(0).streams()) {
+                    || request.stream() >= feed.kafkaPartitions()) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "The feed has no such stream.");
             }
             ShardMap map = context.catalog().shardMap();
             long base =
                     OffsetBases.of(context.catalog(), feed, request.stream()).last();
             List<CompletableFuture<Optional<History>>> shards = new ArrayList<>();
-            feed.partitionsOf(request.stream(), feed.layouts().get(0), map)
+            feed.partitionsOfKafka(request.stream(), map)
                     .forEach((shard, set) -> shards.add(ofShard(context, map, shard, set, stamp, request.line())));
             return Futures.all(shards).thenApply(answers -> historyOf(answers, request.line(), base));
         });

@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 /** Counts the changes of one stream of a feed's first layout, in the shards of one map. A shard's counts go on from its predecessors'. */
 record StreamCounts(Leaders leaders, ShardMap map, Feed feed, int stream) {
     SortedMap<Integer, PartitionSet> partitionsIn(SlotShards shards) {
-        return feed.partitionsOf(stream, feed.layouts().get(0), shards);
+        return feed.partitionsOfKafka(stream, shards);
     }
 
     /** Puts a question to each of some shards that has any of the stream's partitions. */

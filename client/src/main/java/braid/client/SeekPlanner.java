@@ -183,7 +183,7 @@ final class SeekPlanner {
 
     private CompletableFuture<List<KafkaOffset>> offsetsIn(Described described) {
         Feed feed = described.feed();
-        List<Integer> partitions = streamsAmong(feed, feed.layouts().get(0).streams());
+        List<Integer> partitions = streamsAmong(feed, feed.kafkaPartitions());
         if (cursors.isEmpty()) {
             return Futures.all(partitions.stream()
                     .map(partition -> offsetIn(described, partition).thenApply(found -> offset(feed, partition, found)))

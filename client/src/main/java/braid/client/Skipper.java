@@ -126,7 +126,7 @@ final class Skipper {
     }
 
     private CompletableFuture<Found> findOffset(Feed feed) {
-        int streams = feed.layouts().get(0).streams();
+        int streams = feed.kafkaPartitions();
         require(options.stream < streams, "The streams of '%s' are 0 to %d.", feed.name(), streams - 1);
         return find(feed, Goal.LATEST, options.offset).thenCompose(end -> {
             Numbering numbering = Numbering.of(end);

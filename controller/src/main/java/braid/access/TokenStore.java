@@ -1,5 +1,6 @@
 package braid.access;
 
+import braid.model.Limits;
 import static braid.catalog.Schema.TOKEN;
 import static braid.protocol.Arguments.require;
 
@@ -38,7 +39,7 @@ final class TokenStore {
     private static final Kind<DeclareFirstToken> FIRST = new Kind<>("first-token/", DeclareFirstToken.class);
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}");
-    private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1,128}\\*?");
+    private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1," + Limits.NAME_CHARS + "}\\*?");
     static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
     private static final int MAX_RIGHTS = 256;
     private static final int MAX_BYTES = 512 << 10;

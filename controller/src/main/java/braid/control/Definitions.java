@@ -69,7 +69,8 @@ final class Definitions {
         ids.start(shards);
         new TopicRules(context, catalog, editor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
-        KeepingEditor.start(context.dispatcher(), catalog, editor);
+        new TopicEditor(context, catalog, editor).start();
+KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
                         ListFeeds.class,

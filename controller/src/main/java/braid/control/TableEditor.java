@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.catalog.DeletedRecords;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DroppedTables;
 import braid.catalog.GivenSettings;
@@ -198,7 +199,7 @@ final class TableEditor {
             Feed table = table(drop.table());
             requireUnused(table);
             removeFeed.accept(draft, table);
-            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND)
+            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND, DeletedRecords.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
             draft.put(
                     DroppedTables.KIND,

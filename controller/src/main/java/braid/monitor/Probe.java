@@ -250,15 +250,7 @@ final class Probe {
         for (Feed feed : catalog.feeds()) {
             for (Shard shard : feed.isTable() ? led : List.<Shard>of()) {
                 ShardRange slots = catalog.shardMap().range(shard.id());
-                long[] bounds = slots == null || !slots.isOpen()
-                        ? new long[0]
-                        : feed.tables()
-                                .get(0)
-                                .partitionsIn(slots.from(), slots.to())
-                                .bounds();
-                for (int i = 0; i < bounds.length; i += 2) {
-                    partitions += bounds[i + 1] - bounds[i];
-                }
+                partitions += slots == null || !slots.isOpen() ? 0 : feed.tables().get(0).countIn(slots.from(), slots.to());
             }
         }
         return partitions;

@@ -47,7 +47,7 @@ public final class Slots {
         long partitions = 0;
         if (feed.prefixes().isEmpty()) {
             for (Table table : feed.tables()) {
-                partitions += sizeOf(table.partitionsIn(from, to));
+                partitions += table.countIn(from, to);
             }
         } else {
             partitions = named.subMap(from, to).values().stream()

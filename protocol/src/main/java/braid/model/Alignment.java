@@ -60,7 +60,7 @@ public final class Alignment {
     }
 
     private static int partitionsOf(Feed feed) {
-        return feed.layouts().get(0).streams();
+        return feed.kafkaPartitions();
     }
 
     private static Set<String> apartAmong(List<Feed> topics, Predicate<Table> counts) {

@@ -24,7 +24,8 @@ import net.jpountz.xxhash.XXHashFactory;
  * @param evenRanges whether the ranges are cut as by {@link Layout#even}. Tables from release 0.5.0 or earlier have them
  *     as by {@link Layout#first}.
  * @param pinned whether each change stays in the partition that its producer names, and no key is hashed. Each partition
- *     is then the stream of that number in the first layout of the table's own feed, and so one Kafka partition.
+ *     is then one Kafka partition. It begins with one in each range. Those that it gains take the slots that follow the last of these, so
+ *     partitions still rise with their slots, and readers can watch them before they exist.
  */
 public record Table(
         int id,
@@ -64,6 +65,16 @@ public record Table(
         return new Table(id, name, partitions, "", shards, partitions, true, true);
     }
 
+    /** Returns this pinned table with more partitions. */
+    public Table grownTo(int more) {
+        return new Table(id, name, more, delimiter, shards, ranges, evenRanges, pinned);
+    }
+
+    /** Returns whether the table lacks a partition that a newer copy of the catalog may have. */
+    public boolean mayGain(int partition) {
+        return pinned && partition >= partitions && partition < Limits.STREAMS;
+    }
+
     /** Returns the partition in which a change is saved. Throws if the table is pinned and the change names none of its own. */
     public int partitionOf(ChangeFormat change) {
         if (!pinned) {
@@ -100,21 +111,33 @@ public record Table(
         if (ranges == 0) {
             return (partition * slots() / partitions + turn()) % slots();
         }
-        Range range = range(Layout.shareOf(partition, ranges, partitions));
-        return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
+        if (pinned && partition >= ranges) {
+long last = slotOf(ranges - 1);
+return Math.min(last + partition - ranges + 1, (last / SLOTS_PER_SHARD + 1) * SLOTS_PER_SHARD - 1);
+}
+Range range = range(Layout.shareOf(partition, ranges, firstPartitions())); return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
     }
 
     /** Returns the shard that had a partition when the cluster formed. {@link Owners#shardOf} says which has it now. */
     public int foundingShardOf(int partition) {
-        if (evenRanges ? ranges % shards == 0 : ranges >= shards) {
+        if (!pinned && (evenRanges ? ranges % shards == 0 : ranges >= shards)) {
             // Each range lies within a shard, which spares most of the divisions.
             return (int) Layout.shareOf(Layout.shareOf(partition, ranges, partitions), shards, ranges);
         }
         return (int) (slotOf(partition) / SLOTS_PER_SHARD);
     }
 
-    /** Returns the partitions in a range of slots. */
-    public PartitionSet partitionsIn(long fromSlot, long toSlot) {
+    /** Returns how many partitions the table has in a range of slots. */
+public long countIn(long fromSlot, long toSlot) {
+long[] bounds = partitionsIn(fromSlot, toSlot).bounds();
+long end = PartitionIds.of(id, partitions);
+long count = 0;
+for (int i = 0; i < bounds.length; i += 2) { count += Math.max(0, Math.min(end, bounds[i + 1]) - bounds[i]); }
+return count;
+}
+
+/** Returns the partitions in a range of slots, with those that a pinned table may yet gain there. */
+public PartitionSet partitionsIn(long fromSlot, long toSlot) {
         if (ranges == 0 && fromSlot < turn() && turn() < toSlot) {
             return PartitionSet.union(List.of(partitionsIn(fromSlot, turn()), partitionsIn(turn(), toSlot)));
         }
@@ -163,12 +186,12 @@ public record Table(
 
     private Range range(long index) {
         long firstSlot = firstSlotOf(index);
-        long firstPartition = index * partitions / ranges;
+        long firstPartition = index * firstPartitions() / ranges;
         return new Range(
                 firstSlot,
                 firstSlotOf(index + 1) - firstSlot,
                 firstPartition,
-                (index + 1) * partitions / ranges - firstPartition);
+                (index + 1) * firstPartitions() / ranges - firstPartition);
     }
 
     /** In a range of several shards the partitions start at one that differs between tables, so small tables spread. */
@@ -176,7 +199,12 @@ public record Table(
         return range.slots <= SLOTS_PER_SHARD ? 0 : id * SLOTS_PER_SHARD % range.slots;
     }
 
-    private int partitionsBefore(long slot) {
+    private int firstPartitions() { return pinned ? ranges : partitions; }
+
+private int partitionsBefore(long slot) {
+if (pinned && slot > slotOf(ranges - 1)) {
+return slot > slotOf(Limits.STREAMS - 1) ? Limits.STREAMS : (int) (ranges + slot - slotOf(ranges - 1) - 1);
+}
         if (ranges == 0 || slot == slots()) {
             return (int) ((slot * partitions + slots() - 1) / slots());
         }

@@ -96,7 +96,22 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
         throw unsafe(offset, Offset.NONE);
     }
 
-    /** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
+    /** Returns how many positions have lower offsets than one, even if that lies in a gap. */
+public long positionsBelow(long offset) {
+        long low = positionAt(0, gaps);
+        long high = positionAt(offset, gaps);
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (offsetAfter(middle) < offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+}
+
+/** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
     public boolean isInTrimmedEra(long offset) {
         int next = eras.lastIndexOf(Offset.NONE);
         return next >= 0 && (offset == 0 || offset >= first) && offset < bases.get(next) - COUNTED_BACK;

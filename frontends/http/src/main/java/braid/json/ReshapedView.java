@@ -23,7 +23,7 @@ public record ReshapedView(
                 applied,
                 applied ? ChangeWriter.time(reshaped.time()) : null,
                 reshaped.partitionsMoved(),
-                feed.prefixes().isEmpty() ? feed.layouts().get(0).streams() : null,
+                feed.prefixes().isEmpty() ? feed.kafkaPartitions() : null,
                 reshaped.streams());
     }
 }

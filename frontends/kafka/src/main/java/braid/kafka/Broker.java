@@ -26,7 +26,8 @@ final class Broker {
     final Decoder decoder = new Decoder();
     final KeyOrder keyOrder = new KeyOrder();
     final KeyPlacement keyPlacement = new KeyPlacement();
-    final RefusalLog complaints;
+    final WrittenStarts writtenStarts = new WrittenStarts(this);
+final RefusalLog complaints;
     final CoordinatorLocator directory;
     final BatchCache cache;
     final KafkaCoordinator coordinator;
@@ -110,6 +111,7 @@ final class Broker {
 
     private void sweep() {
         cache.sweep();
+writtenStarts.sweep();
         sweepGroups();
         if (!connections.isEmpty()) {
             Futures.whenDone(loop, directory.refresh(), brokers -> {}, later -> {});

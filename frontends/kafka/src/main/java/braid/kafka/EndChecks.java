@@ -121,7 +121,7 @@ final class EndChecks {
             map = present;
             shards = partition.cache.shardsOf(partition, present);
             Feed feed = partition.feed;
-            hasEndedShards = feed.partitionsOf(partition.stream, feed.layouts().get(0), present)
+            hasEndedShards = feed.partitionsOfKafka(partition.stream, present)
                             .size()
                     > shards.size();
             onCounted();

@@ -40,9 +40,8 @@ final class LogStart {
         if (!isKnown()) {
             return FetchPosition.UNKNOWN;
         }
-        return position < partition.end()
-                ? partition.numbering.offsetAfter(position)
-                : partition.numbering.offsetAt(position);
+        return Math.max(partition.cache.broker.context.deletedBelow(partition.feed, partition.stream),
+position < partition.end() ? partition.numbering.offsetAfter(position) : partition.numbering.offsetAt(position));
     }
 
     /**

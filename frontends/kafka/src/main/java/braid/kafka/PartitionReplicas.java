@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import java.util.stream.IntStream;
+import braid.model.Table;
 import braid.model.Feed;
 import braid.model.SlotShards;
 import braid.protocol.KafkaProtocol.ShardCopies;
@@ -17,7 +19,11 @@ final class PartitionReplicas {
 
     /** Returns the copies of each partition's weakest shard. One that can have no records gets those of the first shard. */
     static List<ShardCopies> of(Feed topic, List<ShardCopies> byShard) {
-        List<BitSet> shards =
+        if (topic.isPinned()) {
+Table table = topic.tables().get(0);
+return IntStream.range(0, table.partitions()).mapToObj(partition -> byShard.get(table.foundingShardOf(partition))).toList();
+}
+List<BitSet> shards =
                 Stream.generate(BitSet::new).limit(Topics.partitionsOf(topic)).toList();
         topic.markShards(topic.layouts().get(0), SlotShards.FOUNDING, shards::get);
         return shards.stream()

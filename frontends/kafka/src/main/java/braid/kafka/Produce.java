@@ -62,8 +62,7 @@ final class Produce {
     static CompletableFuture<InitProducerIdResponseData> newProducer(Call<InitProducerIdRequestData> call) {
         InitProducerIdResponseData reply = new InitProducerIdResponseData();
         if (call.request().transactionalId() != null) {
-            call.complain("has a transactional.id, and Braid has no transactions.");
-            return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+            return completedFuture(reply.setErrorCode(MissingFeatures.refuseTransactions(call).code()));
         }
         return KafkaErrors.orElse(
                 call.caller().client.call(new NewProducer()).thenApply(made -> reply.setProducerId(made.id())),
@@ -130,7 +129,7 @@ final class Produce {
                                 answer,
                                 assurance,
                                 saved -> outcomes.add(KafkaErrors.orElse(
-                                        saved.thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
+                                        withLogStart(feed, answer, saved).thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
                 refuse);
     }
 
@@ -213,7 +212,7 @@ final class Produce {
     private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
         Feed current = call.broker().context.current(table);
         try {
-            if (!isPinned(table) && current.keyRule() == null) {
+            if (!table.isPinned() && current.keyRule() == null) {
                 return call.broker().keyOrder.admit(sent, decoded.changes());
             }
             CompletableFuture<?> proposal =
@@ -226,10 +225,6 @@ final class Produce {
             call.complain("writes to %s with acks=0: %s".formatted(table.name(), disorder.getMessage()));
             return null;
         }
-    }
-
-    private static boolean isPinned(Feed table) {
-        return table.tables().get(0).pinned();
     }
 
     /**
@@ -289,8 +284,14 @@ final class Produce {
                 });
     }
 
-    private static void acknowledge(Feed table, PartitionProduceResponse answer, long offset) {
-        if (isPinned(table) && offset != Outcome.NO_OFFSET) {
+    private CompletableFuture<Long> withLogStart(Feed table, PartitionProduceResponse answer, CompletableFuture<Long> saved) {
+if (!table.isPinned() || call.request().acks() == 0) { return saved; }
+CompletableFuture<Long> start = call.broker().writtenStarts.of(table, answer.index());
+return saved.thenCompose(offset -> start.thenApply(first -> { answer.setLogStartOffset(first); return offset; }));
+}
+
+private static void acknowledge(Feed table, PartitionProduceResponse answer, long offset) {
+        if (table.isPinned() && offset != Outcome.NO_OFFSET) {
             answer.setBaseOffset(offset);
         }
     }

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -39,7 +40,7 @@ final class Seeks {
             Call<?> call, String topic, ListOffsetsPartition asked) {
         int stream = asked.partitionIndex();
         long time = asked.timestamp();
-        CompletableFuture<ListOffsetsPartitionResponse> answer = time < EARLIEST_TIMESTAMP
+        CompletableFuture<ListOffsetsPartitionResponse> answer = time < ListOffsetsRequest.MAX_TIMESTAMP
                 ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
                 : call.caller()
                         .topic(topic, stream)
@@ -48,10 +49,7 @@ final class Seeks {
                                 .either(
                                         feed,
                                         stream,
-                                        () -> time >= 0
-                                                ? TimeSearch.find(call, feed, stream, time)
-                                                : atEdge(call, feed, stream, time),
-                                        Outages::refusal));
+                                        () -> find(call, feed, stream, time), Outages::refusal));
         return KafkaErrors.orElse(answer, why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
@@ -61,7 +59,12 @@ final class Seeks {
                 .thenApply(found -> found.setPartitionIndex(stream));
     }
 
-    private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
+    private static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long time) {
+if (time == ListOffsetsRequest.MAX_TIMESTAMP) { return TimeSearch.findGreatest(call, feed, stream); }
+return time >= 0 ? TimeSearch.find(call, feed, stream, Goal.TIMESTAMP, time) : atEdge(call, feed, stream, time);
+}
+
+private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
             Call<?> call, Feed feed, int stream, long which) {
         long reader = which == EARLIEST_TIMESTAMP && SkipGuard.isNeededFor(call) ? SkipGuard.readerOf(call) : 0;
         if (reader != 0) {

@@ -260,7 +260,7 @@ record StartOffsets(
 
     /** Records that seem older than the group may then be newer. */
     private boolean isUnsure(int partition, Past past) {
-        return past.since.isUnsureIn(feed.partitionsOf(partition, feed.layouts().get(0), caller.shardMap())
+        return past.since.isUnsureIn(feed.partitionsOfKafka(partition, caller.shardMap())
                 .keySet());
     }
 

@@ -18,6 +18,7 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 
 /** Finds a partition's first record whose timestamp is at or after some time. The shards know its stamp, or once the clocks have gone back only that it is not earlier. */
@@ -25,34 +26,59 @@ final class TimeSearch {
     private final CompletableFuture<ListOffsetsPartitionResponse> found = new CompletableFuture<>();
     private final Numbering numbering;
     private final long millis;
+    private final long deletedBelow;
+    private final Goal goal;
     private long position;
 
-    private TimeSearch(Offset start, long millis) {
+    private TimeSearch(Offset start, long deletedBelow, Goal goal, long millis) {
+        this.goal = goal;
+        this.deletedBelow = deletedBelow;
         this.numbering = Numbering.of(start);
         this.position = start.changes();
         this.millis = millis;
     }
 
-    static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long millis) {
+    /** Finds the first record with the greatest timestamp. */
+    static CompletableFuture<ListOffsetsPartitionResponse> findGreatest(Call<?> call, Feed feed, int stream) {
+        LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search =
+                millis -> call.awaited().thenCompose(waits -> find(call, feed, stream, Goal.KEPT_TIMESTAMP, millis));
+        
+        return search.apply(0)
+                .thenCompose(first ->
+                        first.offset() < 0 ? completedFuture(first) : narrow(search, first, Long.MAX_VALUE, 1));
+    }
+
+    /** Looks above the best record in growing strides, and then bisects up to a time beyond which there is none. */
+private static CompletableFuture<ListOffsetsPartitionResponse> narrow(LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search, ListOffsetsPartitionResponse best, long atMost, long stride) {
+if (best.timestamp() >= atMost) { return completedFuture(best); }
+long step = Math.min(stride, (atMost - best.timestamp() - 1) / 2 + 1);
+return search.apply(best.timestamp() + step).thenCompose(next -> next.offset() < 0
+? narrow(search, best, best.timestamp() + step - 1, step)
+: narrow(search, next, atMost, Math.min(step, Long.MAX_VALUE / 16) * 16));
+}
+
+    /** Takes {@link Goal#TIMESTAMP}, which refuses to pass over removed records, or {@link Goal#KEPT_TIMESTAMP}. */
+    static CompletableFuture<ListOffsetsPartitionResponse> find(
+            Call<?> call, Feed feed, int stream, Goal goal, long millis) {
+        boolean isCompacted = call.broker().context.isCompacted(feed);
         return call.caller()
-                .offset(feed, stream, Goal.TIMESTAMP, millis)
-                .thenCompose(start -> inHistory(call, feed, stream, millis, start))
-                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                                && call.broker().context.isCompacted(feed)
+                .offset(feed, stream, isCompacted ? Goal.TIMESTAMP : goal, millis)
+                .thenCompose(start -> inHistory(call, feed, stream, goal, millis, start))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && isCompacted
                         ? call.caller()
                                 .offset(feed, stream, Goal.EARLIEST, 0)
-                                .thenCompose(start -> new TimeSearch(start, millis).inValues(call, feed, stream))
+                                .thenCompose(start -> new TimeSearch(start, call.broker().context.deletedBelow(feed, stream), goal, millis).inValues(call, feed, stream))
                         : CompletableFuture.failedFuture(error));
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
-            Call<?> call, Feed feed, int stream, long millis, Offset start) {
+            Call<?> call, Feed feed, int stream, Goal goal, long millis, Offset start) {
         if (start.changes() == Offset.NONE) {
             return completedFuture(new ListOffsetsPartitionResponse());
         }
         return call.caller()
                 .readUntilNow(feed, stream, start.stamp())
-                .thenCompose(reader -> new TimeSearch(start, millis).read(reader, call.broker().loop));
+                .thenCompose(reader -> new TimeSearch(start, call.broker().context.deletedBelow(feed, stream), goal, millis).read(reader, call.broker().loop));
     }
 
     /** The latest values have no index of times, so they are read from the beginning, for as long as the client waits. */
@@ -79,7 +105,7 @@ final class TimeSearch {
                     return page.isLast()
                             ? call.caller()
                                     .offset(feed, stream, Goal.OFFSET, position)
-                                    .thenCompose(start -> inHistory(call, feed, stream, millis, start))
+                                    .thenCompose(start -> inHistory(call, feed, stream, goal, millis, start))
                             : inValues(call, feed, stream);
                 })
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
@@ -114,7 +140,13 @@ final class TimeSearch {
     }
 
     private void consider(long timestamp) {
-        if (timestamp >= millis && !found.isDone()) {
+        boolean isDeleted = numbering.offsetAfter(position) < deletedBelow;
+if (timestamp >= millis && isDeleted && goal == Goal.TIMESTAMP) {
+            found.completeExceptionally(
+                    new BraidException(
+                            ErrorCode.CURSOR_EXPIRED,
+                            "DeleteRecords has removed a record from that time on. Seek to the beginning, or to a later time."));
+        } else if (timestamp >= millis && !isDeleted && !found.isDone()) {
             found.complete(new ListOffsetsPartitionResponse()
                     .setOffset(numbering.offsetAfter(position))
                     .setTimestamp(timestamp));

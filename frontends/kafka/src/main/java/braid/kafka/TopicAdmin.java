@@ -1,5 +1,8 @@
 package braid.kafka;
 
+import braid.server.FrontendContext;
+import braid.server.Settings;
+import braid.client.Admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -51,11 +54,21 @@ final class TopicAdmin {
                 });
     }
 
-    static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
+    static boolean createsWhenNamed(FrontendContext node) { return node.configuration().get(Settings.CREATE_TOPICS).orElse(false); }
+
+/** Creates a topic with the default settings, or finds the one that another client has just created. */
+static CompletableFuture<Feed> createNamed(Call<?> call, String name) {
+Caller caller = call.caller();
+return caller.client.admin().onlyIf(call::awaited).createPinnedTable(name, Admin.DEFAULT_STREAMS, partitionerFor(call, name))
+.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.ALREADY_EXISTS) || Futures.isRefusal(error, ErrorCode.CONFLICT)
+? caller.freshTopic(name) : CompletableFuture.failedFuture(error));
+}
+
+static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
         call.requireFew(call.request().resources());
         return TopicSettings.of(call)
                 .thenCompose(settings -> Futures.all(call.request().resources().stream()
-                        .map(resource -> describe(call.caller(), resource, settings))
+                        .map(resource -> describe(call, resource, settings))
                         .toList()))
                 .thenApply(new DescribeConfigsResponseData()::setResults);
     }
@@ -112,7 +125,7 @@ final class TopicAdmin {
                         .onlyIf(call::awaited)
                         .keeping(policy)
                         .createPinnedTable(topic.name(), partitions, partitionerFor(call, topic.name()))
-                        .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings, policy));
+                        .thenApply(feed -> accepted(result.setTopicId(TopicIds.of(feed)), Topics.partitionsOf(feed), settings, policy));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
     }
 
@@ -155,11 +168,15 @@ final class TopicAdmin {
     }
 
     private static CompletableFuture<DescribeConfigsResult> describe(
-            Caller caller, DescribeConfigsResource resource, TopicSettings settings) {
+            Call<?> call, DescribeConfigsResource resource, TopicSettings settings) {
+Caller caller = call.caller();
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setErrorMessage(null)
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName());
+        if (resource.resourceType() == ConfigResource.Type.BROKER.id()) {
+            return completedFuture(BrokerSettings.describe(call.broker().context, resource, settings, result));
+        }
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(result);
         }

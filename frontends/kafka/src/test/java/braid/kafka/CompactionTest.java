@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -27,6 +29,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,16 +138,19 @@ class CompactionTest extends ClusterFixture {
     }
 
     @Test
-    void aCompactedTopicRefusesARecordWithoutAKey() throws Exception {
+    void aCompactedTopicRefusesARecordWithoutAKeyAndTheDeletionOfRecords() throws Exception {
         create("keyed", Map.of("cleanup.policy", "compact"));
         send("keyed", 0, 1, i -> "k");
-
-        try (var producer = cluster.producer()) {
+        var first = Map.of(new TopicPartition("keyed", 0), RecordsToDelete.beforeOffset(1));
+        try (var producer = cluster.producer();
+                var admin = cluster.admin()) {
             assertThatThrownBy(producer.send(new ProducerRecord<>("keyed", "v"))::get)
                     .hasCauseInstanceOf(InvalidRecordException.class)
                     .hasMessageContaining("needs a key");
-
+            assertThatThrownBy(admin.deleteRecords(first).all()::get)
+                    .hasCauseInstanceOf(PolicyViolationException.class);
             alter("keyed", OpType.APPEND, "cleanup.policy", "delete");
+            admin.deleteRecords(first).all().get();
         }
         assertThat(ownSettings("keyed")).isEqualTo(Map.of("cleanup.policy", "compact,delete"));
     }
@@ -155,10 +161,14 @@ class CompactionTest extends ClusterFixture {
         var operator = cluster.braid.admin();
         cluster.braid.await(operator.previewRetention("sized", 7_000L, null).thenCompose(operator::changeRetention));
         alter("sized", OpType.DELETE, "retention.ms", "", "segment.ms", "", "remote.storage.enable", "");
-
+        try (var admin = cluster.admin()) {
+            admin.createPartitions(Map.of("sized", NewPartitions.increaseTo(3)))
+                    .all()
+                    .get();
+        }
         assertThat(ownSettings("sized")).isEqualTo(Map.of("retention.bytes", "1000000"));
         assertThat(cluster.braid.await(operator.retentionsOf(List.of("sized"))))
-                .containsExactly(new TableRetention(7_000, 1_000_000));
+                .containsExactly(new TableRetention(7_000, 3_000_000));
 
         String replaceAll = """
                 import sys
@@ -180,6 +190,8 @@ class CompactionTest extends ClusterFixture {
         assertThatThrownBy(() -> alter("hashed", OpType.SET, "cleanup.policy", "compact"))
                 .hasCauseInstanceOf(InvalidConfigurationException.class)
                 .hasMessageContainingAll("--keep latest", "from snapshot");
+
+        
     }
 
     private void create(String topic, Map<String, String> settings) throws Exception {

@@ -45,13 +45,15 @@ final class KafkaRequests {
             List.of("cleanup.policy", "retention.ms", "delete.retention.ms", "min.compaction.lag.ms");
 
     private final Mutator mutator;
-    private final String topic;
+    private final String table;
+private String topic;
     private final List<String> groups;
     private JoinGroupResponseData joined = new JoinGroupResponseData();
 
     KafkaRequests(Mutator mutator, String topic, List<String> groups) {
         this.mutator = mutator;
-        this.topic = topic;
+        this.table = topic;
+this.topic = topic;
         this.groups = groups;
     }
 
@@ -70,7 +72,8 @@ final class KafkaRequests {
                 .setClientId(mutator.text(List.of("fuzz")));
         ByteBuffer head = MessageUtil.toByteBufferAccessor(header, api.requestHeaderVersion(known))
                 .buffer();
-        Struct body = structOf(api.messageType.requestSchemas()[known], 0);
+        this.topic = api == ApiKeys.DELETE_TOPICS ? "made-up" : table; // The other tests need the table.
+Struct body = structOf(api.messageType.requestSchemas()[known], 0);
         ByteBuffer whole = ByteBuffer.allocate(head.remaining() + body.sizeOf()).put(head);
         body.writeTo(whole);
         return whole.array();

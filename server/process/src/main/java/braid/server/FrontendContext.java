@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.catalog.DeletedRecords;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.ShardNews;
@@ -53,7 +54,8 @@ public final class FrontendContext {
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile Set<Integer> compacted = Set.of();
-    private volatile boolean hasGroupsInDoubt;
+    private volatile Map<Integer, DeletedRecords> deleted = Map.of();
+private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -191,7 +193,13 @@ public final class FrontendContext {
         return compacted.contains(feed.id());
     }
 
-    /** Completes on the loop once the node's catalog has all that was decided before. */
+    /** Returns the offset below which a Kafka partition's records are deleted, as far as the node has heard. */
+public long deletedBelow(Feed feed, int partition) {
+DeletedRecords ofTable = deleted.get(feed.id());
+return ofTable == null ? 0 : ofTable.offsetIn(partition);
+}
+
+/** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
     }
@@ -279,6 +287,7 @@ public final class FrontendContext {
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
+deleted = DeletedRecords.byTable(catalog);
             compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);

@@ -18,7 +18,12 @@ final class CompactedLog {
     private final CompactionRules rules;
     private final long historyMillis;
 
-    /** No record is compacted within {@code historyMillis}. */
+    /** The offset below which a client has asked to delete records, and that below which it has been told that they are. */
+private long deleting;
+
+private long deleted;
+
+/** No record is compacted within {@code historyMillis}. */
     CompactedLog(CompactionRules rules, long historyMillis) {
         this.rules = rules;
         this.historyMillis = historyMillis;
@@ -29,7 +34,13 @@ final class CompactedLog {
         entries.add(new Entry(key, value, 1_000L + entries.size(), nowMillis));
     }
 
-    List<Entry> entries() {
+    void onDeleting(long below) { deleting = Math.max(deleting, below); }
+
+void onDeleted(long below) { deleted = Math.max(deleted, below); }
+
+long deleted() { return deleted; }
+
+List<Entry> entries() {
         return entries;
     }
 
@@ -37,7 +48,7 @@ final class CompactedLog {
     List<Long> lasting() {
         long day = Duration.ofDays(1).toMillis();
         return lastOffsets.values().stream()
-                .filter(offset -> rules.valueMillis() >= day
+                .filter(offset -> offset >= deleted && rules.valueMillis() >= day
                         && (rules.tombstoneMillis() >= day || entries.get(offset).value != null))
                 .map(Long::valueOf)
                 .sorted()
@@ -46,7 +57,7 @@ final class CompactedLog {
 
     /** Returns whether a consumer may be told that an offset has expired, or be started beyond it. */
     boolean mayHaveExpired(long offset, long nowMillis) {
-        return offset < entries.size() && nowMillis - entries.get((int) offset).sentAtMillis >= rules.valueMillis();
+        return offset < deleting || (offset < entries.size() && nowMillis - entries.get((int) offset).sentAtMillis >= rules.valueMillis());
     }
 
     /** Returns whether a consumer may be led past a record in silence, given when it got the value that it has of each key. */

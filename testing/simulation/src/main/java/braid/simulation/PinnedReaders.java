@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.model.Feed;
+import braid.protocol.TopicAdminProtocol.GrowTable;
+import braid.model.Partitioner;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 
 import braid.model.Table;
@@ -15,7 +18,16 @@ final class PinnedReaders implements Readers {
     private final AcknowledgedOffsets offsets = new AcknowledgedOffsets();
     private final List<SimKafkaConsumer> consumers = new ArrayList<>();
 
-    PinnedReaders(SimCluster cluster, Table table) {
+    /** Makes a pinned table that has gained any partitions beyond its third. */
+static Table createTable(SimCluster cluster, String name, int partitions) {
+Feed first = cluster.world.await(cluster.operator.admin().createPinnedTable(name, Math.min(3, partitions), Partitioner.ANY));
+Table table = first.tables().get(0).grownTo(partitions);
+if (partitions > 3) { cluster.world.await(cluster.operator.call(new GrowTable(name, first.identity(), partitions, false))); }
+cluster.remember(first.withTable(table));
+return table;
+}
+
+PinnedReaders(SimCluster cluster, Table table) {
         this.cluster = cluster;
         this.table = table;
     }

@@ -8,7 +8,6 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Earliest;
 import braid.model.Feed;
-import braid.model.Partitioner;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
@@ -87,10 +86,7 @@ public final class Simulation {
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
-                cluster.remember(world.await(
-                                cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5), Partitioner.ANY)))
-                        .tables()
-                        .get(0));
+                PinnedReaders.createTable(cluster, "events", pick(1, 2, 5)));
         Feed changes =
                 cluster.createFeed("changes", List.of("orders", "stock", "events"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
@@ -160,6 +156,7 @@ public final class Simulation {
         if (compacted != null) {
             others.add(compacted);
             scatter(20, stormMicros, compacted::writeSome);
+scatter(pick(0, 4), stormMicros, compacted::change);
         }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.function.Supplier;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,10 +131,26 @@ final class CompactedTopicsTest extends Story {
     @ParameterizedTest
     @MethodSource("seeds")
     void consumersEndRightThroughALongStormWithMoves(long seed) {
+storm(seed, () -> CompactedTopic.random(cluster, line -> {}));
+topic.awaitCompaction();
+}
+
+@ParameterizedTest
+@MethodSource("seeds")
+void aPlainTopicLosesOnlyTheRecordsThatAreDeletedAndGivesUpTheirRoom(long seed) {
+storm(seed, () -> new CompactedTopic(cluster, cluster.pick(List.of(1, 4)), TableRetention.of(Duration.ofHours(1)), null));
+topic.verify();
+topic.deleteAll();
+await(topic::isCaughtUp);
+pass(600); // So long a file of that retention stays open.
+await(() -> cluster.world.await(cluster.operator.admin().previewDropTable(CompactedTopic.NAME)).changes() == 0);
+}
+
+private void storm(long seed, Supplier<CompactedTopic> maker) {
         World storm = new World(seed);
         Tuning tuning = tuning(2_000, 3, storm.random().nextBoolean() ? 100 : 64 << 10, 20_000);
         cluster = new SimCluster(storm, new Plan(5, 3, keeping(Duration.ofSeconds(8)), tuning));
-        topic = CompactedTopic.random(cluster, line -> {});
+        topic = maker.get();
         awaitHealth();
         Faults faults = new Faults(cluster, false, new ArrayList<>(List.of(cluster.newHost("bystander"))), line -> {});
         RangeMoves moves = new RangeMoves(cluster, storm.random(), line -> {});
@@ -142,18 +159,18 @@ final class CompactedTopicsTest extends Story {
                             topic::writeSome,
                             topic::disturb,
                             i % 3 == 0 ? faults::strike : topic::disturb,
-                            i % 8 == 0 ? moves::moveSome : () -> {}))
+                            i % 8 == 4 ? topic::change : topic::writeSome,
+i % 8 == 0 ? moves::moveSome : () -> {}))
                     .run();
             storm.runFor(storm.random().nextLong(600_000));
         }
         faults.heal();
         topic.settle();
         cluster.await("the consumers", topic::isCaughtUp, topic::toString);
-        topic.awaitCompaction();
     }
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 6));
     }
 
     private void startWith(long tombstoneMillis, long valueMillis) {

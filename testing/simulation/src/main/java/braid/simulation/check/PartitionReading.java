@@ -213,6 +213,6 @@ public final class PartitionReading {
     }
 
     private View viewIn(Feed whole) {
-        return new View(feed, whole.identity(), stream, true);
+        return new View(feed, whole.identity(), whole.isPinned() ? View.partition(stream) : stream, true);
     }
 }
