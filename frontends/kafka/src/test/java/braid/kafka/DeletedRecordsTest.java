@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeletedRecordsTest {
-    /** The cluster's short retention only makes files end soon. The table keeps its changes for a day. */
+    /** The tables keep their changes for a day. A neighbour with the cluster's short retention makes their file end soon. */
     @Test
     void deletedRecordsAreTrimmedAndOthersAreNot(@TempDir Path folder) throws Exception {
         try (TestCluster cluster = new TestCluster(folder, Map.of("retention", "8s"));
@@ -37,7 +37,9 @@ class DeletedRecordsTest {
                 producer.send(new ProducerRecord<>(topic, 1, "first", "")).get();
                 producer.send(new ProducerRecord<>(topic, 0, "second", "")).get();
             }
-            RecordsToDelete all = RecordsToDelete.beforeOffset(-1);
+            cluster.braid.await(cluster.braid.admin().createPinnedTable("brief", 30));
+producer.send(new ProducerRecord<>("brief", 0, null, "")).get();
+RecordsToDelete all = RecordsToDelete.beforeOffset(-1);
             admin.deleteRecords(Map.of(new TopicPartition("partly", 0), all, new TopicPartition("wholly", 0), all))
                     .all()
                     .get();

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
+
 import braid.model.Partitioner;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import static java.util.Objects.requireNonNull;
@@ -152,12 +154,9 @@ assertThatThrownBy(() -> create(admin, name + "n", 1)).hasCauseInstanceOf(Invali
 }
 
 @Test
-void transactionsAndShareGroupsAreRefusedInSoManyWords() {
-try (var producer = cluster.producer("transactional.id", "ledger")) {
-assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("Braid has no transactions");
-}
+void aShareGroupIsRefusedInSoManyWords() {
 Map<String, Object> settings = Map.of("bootstrap.servers", cluster.servers(), "group.id", "shared");
-try (var consumer = new org.apache.kafka.clients.consumer.KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+try (var consumer = new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
 consumer.subscribe(List.of("any"));
 assertThatThrownBy(() -> TestCluster.await("an error", () -> !consumer.poll(Duration.ofMillis(100)).isEmpty())).hasMessageContaining("share group");
 }

@@ -284,7 +284,7 @@ class WritingTest extends ClusterFixture {
     @Test
     void transactionsAreRefusedAtOnce() {
         try (var producer = cluster.producer("transactional.id", "t")) {
-            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("Braid has no transactions");
         }
     }
 

@@ -1,5 +1,7 @@
 package braid.cli;
 
+import org.apache.kafka.common.KafkaFuture;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,7 +121,25 @@ final class KafkaSecurityTest extends SecuredFixture {
         }
     }
 
-    /** Only decoding would show that the value is too large. */
+    @Test
+void onlyAnAdminOfATopicChangesIt() throws Exception {
+String user = cluster.token("user", List.of(new Right(Level.WRITE, "owned"), new Right(Level.READ, "owned"), new Right(Level.ADMIN, "other"))).secret();
+var shorter = Map.<ConfigResource, Collection<AlterConfigOp>>of(new ConfigResource(ConfigResource.Type.TOPIC, "owned"), List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "1000"), AlterConfigOp.OpType.SET)));
+List<Function<Admin, KafkaFuture<Void>>> changes = List.of(
+admin -> admin.incrementalAlterConfigs(shorter).all(),
+admin -> admin.createPartitions(Map.of("owned", NewPartitions.increaseTo(2))).all(),
+admin -> admin.deleteRecords(Map.of(new TopicPartition("owned", 0), RecordsToDelete.beforeOffset(-1))).all(),
+admin -> admin.deleteTopics(List.of("owned")).all());
+try (var other = Admin.create(settings(user, Map.of())); var owner = Admin.create(settings(cluster.token(Level.ADMIN, "owned").secret(), Map.of()))) {
+owner.createTopics(List.of(new NewTopic("owned", 1, (short) 3))).all().get();
+for (var change : changes) {
+assertThatThrownBy(change.apply(other)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+change.apply(owner).get();
+}
+}
+}
+
+/** Only decoding would show that the value is too large. */
     @Test
     void aBatchIsNotDecodedForATokenThatMayNotWrite() {
         Map<String, Object> settings = settings(

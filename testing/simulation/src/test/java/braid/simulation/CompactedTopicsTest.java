@@ -138,11 +138,11 @@ topic.awaitCompaction();
 @ParameterizedTest
 @MethodSource("seeds")
 void aPlainTopicLosesOnlyTheRecordsThatAreDeletedAndGivesUpTheirRoom(long seed) {
-storm(seed, () -> new CompactedTopic(cluster, cluster.pick(List.of(1, 4)), TableRetention.of(Duration.ofHours(1)), null));
+storm(seed, () -> new CompactedTopic(cluster, cluster.pick(List.of(1, 4)), TableRetention.of(Duration.ofMinutes(16)), null));
 topic.verify();
 topic.deleteAll();
 await(topic::isCaughtUp);
-pass(600); // So long a file of that retention stays open.
+cluster.world.runFor(120_000_000); // So long a file of that retention stays open.
 await(() -> cluster.world.await(cluster.operator.admin().previewDropTable(CompactedTopic.NAME)).changes() == 0);
 }
 

@@ -45,17 +45,18 @@ class MirrorIntoBraidTest extends Mirrors {
         expireEverything();
         nodes.kill(0);
         send(kafka, "orders", 1, 2000, 2001);
+try (Admin admin = adminOf(kafka)) { admin.createPartitions(Map.of("audit", NewPartitions.increaseTo(2))).all().get(); }
+try (var producer = producerOf(kafka)) { producer.send(new ProducerRecord<>("audit", 1, "added", "")).get(); }
         mirror = startMirror(kafka, "kafka->braid", "offset.flush.interval.ms = 200");
-        await("the next record", () -> isAllUp() && hasProgress("orders", 1, 500));
+        await("the next record", () -> isAllUp() && hasProgress("orders", 1, 500) && hasProgress("audit", 2, 0));
         stop(mirror);
         assertThat(countIn("kafka.orders")).isEqualTo(2001);
         assertThat(read(kafkaServers(), "kafka.orders", 4 * 7 + 1))
                 .as("each key's last record in each partition, and the new one")
                 .hasSize(4 * 7 + 1);
-        assertThat(countIn("kafka.audit")).isEqualTo(1);
+        assertThat(countIn("kafka.audit")).isEqualTo(2);
         assertThat(stateOf(kafkaServers(), "kafka.audit"))
-                .as("a topic with a longer retention than the cluster's")
-                .hasSize(1);
+                .as("a topic with a longer retention than the cluster's").hasSize(2);
 
         braid.await(braid.admin().createTable("documents", 1));
         braid.await(braid.writer().put("documents", "large", "x".repeat(1 << 20)));
@@ -127,9 +128,9 @@ class MirrorIntoBraidTest extends Mirrors {
     }
 
     @Test
-    void failsAtAPartitionThatTheTableLacks() throws Exception {
+    void failsAtAPartitionThatTheTableCannotGain() throws Exception {
         String kafka = startOtherSide("num.partitions = 2");
-        createTopics(1, "kafka.orders");
+        braid.await(braid.admin().createTable("kafka.orders", 1));
         try (var producer = producerOf(kafka)) {
             producer.send(new ProducerRecord<>("orders", 1, "key", "value")).get();
         }

@@ -72,7 +72,10 @@ class StreamsStateTest extends Peers {
                     .hasSize(2)
                     .noneMatch(member -> member.assignment().topicPartitions().isEmpty());
         }
-        Map<String, Map<String, String>> results = new HashMap<>();
+        try (var purged = consumerOf(kafkaServers(), repartitionTopic())) {
+await("the deletion of repartitioned records", () -> purged.beginningOffsets(purged.assignment()).values().stream().allMatch(start -> start > 0));
+}
+Map<String, Map<String, String>> results = new HashMap<>();
         for (String topic : ShopApplication.RESULTS) {
             results.put(topic, stateOf(kafkaServers(), topic));
             assertThat(results.get(topic)).as(topic).isEqualTo(stateOf(kafka, topic));
@@ -109,7 +112,11 @@ class StreamsStateTest extends Peers {
         }
     }
 
-    private void order(int round) {
+    private String repartitionTopic() {
+return braid.await(braid.admin().list()).stream().map(Feed::name).filter(name -> name.endsWith("-repartition")).findFirst().orElseThrow();
+}
+
+private void order(int round) {
         for (String servers : clusters) {
             try (var producer = producerOf(servers)) {
                 for (int i = round * ORDERS_A_ROUND; i < (round + 1) * ORDERS_A_ROUND; i++) {

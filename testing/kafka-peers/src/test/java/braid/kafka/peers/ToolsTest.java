@@ -36,6 +36,12 @@ class ToolsTest extends Peers {
 
         run(GROUPS, "--group billing --topic orders --reset-offsets --to-earliest --execute");
         assertThat(lag()).isEqualTo(3);
+
+run("TopicCommand", "--create --topic notes --partitions 1 --config cleanup.policy=compact");
+run("TopicCommand", "--alter --topic notes --partitions 2");
+assertThat(run("TopicCommand", "--describe --topic notes")).containsPattern("PartitionCount: 2.*cleanup.policy=compact");
+run("TopicCommand", "--delete --topic notes");
+assertThat(braid.await(braid.admin().list())).map(Feed::name).containsExactly("orders");
     }
 
     private long lag() {
