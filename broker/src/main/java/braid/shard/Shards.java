@@ -11,8 +11,11 @@ import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.model.Words;
 import braid.partition.Storage;
+import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
+import braid.peer.PeerProtocol.Guess;
+import braid.peer.PeerProtocol.WhoIsElected;
 import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.WriteProtocol.Ack;
@@ -45,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +114,7 @@ public final class Shards {
 
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
+    private final LongAdder watchVisits = new LongAdder();
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
@@ -171,12 +176,20 @@ public final class Shards {
                         () -> all().stream()
                                 .mapToInt(shard -> shard.watches().size())
                                 .sum());
+        context.counters().add("watch_visits_total", watchVisits::sum);
         listen(context.dispatcher());
     }
 
     /** Returns how fast changes come to all the shards here. */
     public long writtenBytesPerSecond() {
         return writeRate.bytesPerSecond();
+    }
+
+    /** Returns how many partitions of all the shards here have ever had a change. */
+    public long writtenPartitions() {
+        return byId.values().stream()
+                .mapToLong(shard -> shard.logs().writtenPartitions())
+                .sum();
     }
 
     public Storage storage() {
@@ -343,6 +356,11 @@ public final class Shards {
             replicas.onMessage(link.node(), message);
             leading.clock.onHeard(link.node());
         });
+        dispatcher.serve(WhoIsElected.class, (link, who) -> {
+            Shard own = get(who.shard());
+            return CompletableFuture.completedFuture(
+                    new Guess(own == null ? Leaders.UNKNOWN : own.replica().leader()));
+        });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
         serve(
@@ -425,7 +443,8 @@ public final class Shards {
             link.send(new Ended(request.id(), Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why))));
             return;
         }
-        MergerSubscription watch = new MergerSubscription(shard, context.loop(), historyPace, link, request);
+        MergerSubscription watch =
+                new MergerSubscription(shard, context.loop(), historyPace, watchVisits, link, request);
         outgoingSubscriptions.open(watch);
         watch.start();
     }
