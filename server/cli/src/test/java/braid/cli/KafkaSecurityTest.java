@@ -1,5 +1,12 @@
 package braid.cli;
 
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import java.util.Collection;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaFuture;
 
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,7 @@
 package braid.kafka.peers;
 
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;

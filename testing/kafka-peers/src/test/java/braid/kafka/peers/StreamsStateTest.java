@@ -1,5 +1,6 @@
 package braid.kafka.peers;
 
+import braid.model.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.Program;

@@ -1,5 +1,6 @@
 package braid.kafka.peers;
 
+import braid.model.Feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
