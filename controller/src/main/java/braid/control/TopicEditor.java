@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.placement.TableRoom;
 import braid.model.KeyRule;
 import braid.model.Partitioner;
 import static braid.protocol.Arguments.require;
@@ -70,6 +71,7 @@ Feed now = pinnedTable(request.table(), request.identity());
 require(empty || guardsNoKey(now),
 "More partitions would send the keys of topic %s to other partitions, so their records could be read out of order."
 + " To accept that, as on Apache Kafka, first run 'braid table set %1$s --partitioner any'.", now.name());
+TableRoom.checkPartitions(catalog, request.partitions() - now.kafkaPartitions());
 if (!request.preview() && request.partitions() > now.kafkaPartitions()) { grow(draft, now.tables().get(0), request.partitions()); }
 }));
 }
