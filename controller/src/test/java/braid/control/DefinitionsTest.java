@@ -141,7 +141,7 @@ class DefinitionsTest {
         cluster.await(admin.createTable("stock", 10, "/", 0));
         cluster.await(admin.createFeed("view", List.of("plain"), 1));
 
-        for (String name : List.of("", "two words", "-x", "é", "x".repeat(129))) {
+        for (String name : List.of("", "two words", "-x", "é", "x".repeat(250))) {
             assertInvalid(admin.createTable(name, 10), "A name has");
         }
         assertInvalid(admin.createTable("t", 0), "1 to 8388608 partitions");
