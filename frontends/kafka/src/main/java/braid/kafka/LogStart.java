@@ -44,6 +44,11 @@ final class LogStart {
 position < partition.end() ? partition.numbering.offsetAfter(position) : partition.numbering.offsetAt(position));
     }
 
+    /** Returns whether no lookup is under way, and no trim calls for one. */
+    boolean isAtRest() {
+        return lookup.isDone() && !isDue(false);
+    }
+
     /**
      * Asks the shards if that is due and any record is left to expire, and for an idle partition only after a trim.
      * Completes once they have answered or refused.
@@ -52,10 +57,7 @@ position < partition.end() ? partition.numbering.offsetAfter(position) : partiti
      */
     CompletableFuture<Void> refresh(boolean exactly) {
         long now = partition.cache.loop.nowMicros();
-        if (now >= dueAt
-                && position < partition.end()
-                && lookup.isDone()
-                && (exactly || partition.endChecks.trimMark() != trimMark)) {
+        if (lookup.isDone() && isDue(exactly)) {
             long askedAtMark = partition.endChecks.trimMark();
             CompletableFuture<Void> ended = new CompletableFuture<>();
             lookup = ended;
@@ -75,6 +77,12 @@ position < partition.end() ? partition.numbering.offsetAfter(position) : partiti
                     refusal -> ended.complete(null));
         }
         return lookup;
+    }
+
+    private boolean isDue(boolean exactly) {
+        return partition.cache.loop.nowMicros() >= dueAt
+                && position < partition.end()
+                && (exactly || partition.endChecks.trimMark() != trimMark);
     }
 
     /** Returns whether the number of trimmed changes is enough. It is not if one shard may keep a change from before another's trim. */
