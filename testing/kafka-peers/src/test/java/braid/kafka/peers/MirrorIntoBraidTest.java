@@ -1,7 +1,5 @@
 package braid.kafka.peers;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -11,11 +9,8 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
-import braid.local.Program;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;

@@ -4,16 +4,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.Batch;
-import braid.client.BraidClient;
-import braid.client.ReadOptions;
-import braid.client.Reader;
-import braid.client.Start;
-import braid.local.ClusterPlan;
-import braid.local.LocalCluster;
 import braid.local.Program;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
