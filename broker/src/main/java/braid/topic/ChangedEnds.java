@@ -30,11 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-<<<<<<< HEAD
-/** Answers {@link FindEnds} for one shard. It halves the shard's Kafka partitions, and passes over each half that has no news. */
-=======
-/** Answers {@link FindEnds} and {@link FindChangedTables} for one shard. For the first it halves the shard's streams, and passes over each half that has no news. */
->>>>>>> next
+/** Answers {@link FindEnds} and {@link FindChangedTables} for one shard. For the first it halves the shard's Kafka partitions, and passes over each half that has no news. */
 final class ChangedEnds {
     private final Shards shards;
     private final SearchPacer steps;

@@ -91,14 +91,8 @@ final class BatchCache {
         int recoveries = partition.numbering.recoveries();
         Map<Integer, ShardEnds> byShard =
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
-<<<<<<< HEAD
         return feed.partitionsOfKafka(partition.stream, map.now()).keySet().stream()
-                .map(shard ->
-                        byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
-=======
-        return feed.partitionsOf(partition.stream, feed.layouts().get(0), map.now()).keySet().stream()
                 .map(shard -> byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed, shard, recoveries)))
->>>>>>> next
                 .toList();
     }
 
