@@ -1,7 +1,8 @@
 package braid.catalog;
 
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,8 +23,12 @@ public record DeletedRecords(int table, long[] offsets, long through, int recove
         return Objects.requireNonNullElse(catalog.get(KIND, table), new DeletedRecords(table, new long[0], Stamps.NONE, 0));
     }
 
-    public static Map<Integer, DeletedRecords> byTable(Catalog catalog) {
-return catalog.all(KIND, "").stream().collect(Collectors.toUnmodifiableMap(DeletedRecords::table, each -> each));
+    /** Returns them by table. The map follows the catalog, and any thread may read it. */
+public static Map<Integer, DeletedRecords> follow(Catalog catalog) {
+Map<Integer, DeletedRecords> byTable = new ConcurrentHashMap<>();
+catalog.all(KIND, "").forEach(each -> byTable.put(each.table, each));
+catalog.onChange(KIND, name -> byTable.compute(Integer.parseInt(name), (table, earlier) -> catalog.get(KIND, table)));
+return Collections.unmodifiableMap(byTable);
 }
 
 /** Returns those whose stamp still holds. After a recovery, new changes may have old stamps. */

@@ -282,13 +282,13 @@ return ofTable == null ? 0 : ofTable.offsetIn(partition);
 
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
+        compacted = Keeping.followCompacted(catalog);
+deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
-deleted = DeletedRecords.byTable(catalog);
-            compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);
         copy.run();
