@@ -34,7 +34,6 @@ public final class RecoveredRanges {
 
     /** Returns those for a stream of a feed's first layout. */
     public static Set<Integer> ofKafkaPartition(Catalog catalog, Feed feed, int stream) {
-        return feed.partitionsOfKafka(stream, shardsEver(catalog))
-                .keySet();
+        return feed.partitionsOfKafka(stream, shardsEver(catalog)).keySet();
     }
 }

@@ -140,9 +140,7 @@ final class Statuses {
         // librdkafka and kafkajs commit nothing for a partition that was quiet while they ran.
         for (String topic : owedFrom.keySet()) {
             Feed feed = catalog.feed(topic);
-            int partitions = feed == null || !feed.prefixes().isEmpty()
-                    ? 0
-                    : feed.kafkaPartitions();
+            int partitions = feed == null || !feed.prefixes().isEmpty() ? 0 : feed.kafkaPartitions();
             for (int stream = 0; stream < partitions; stream++) {
                 offsets.putIfAbsent(new KafkaPartition(topic, stream), remade.contains(topic) ? 0L : -1L);
             }

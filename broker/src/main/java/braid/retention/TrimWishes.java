@@ -1,8 +1,6 @@
 package braid.retention;
 
 import braid.catalog.DeletedRecords;
-import java.util.HashMap;
-import java.util.Map;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.link.Futures;
@@ -12,7 +10,9 @@ import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Shard;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class TrimWishes {
     private final RetentionRules rules;
     private final List<DeletedRecords> deleted;
-private final List<Shard> shards;
+    private final List<Shard> shards;
     private final List<History> histories;
     private final UnsavedSizes unsaved;
 
@@ -29,7 +29,7 @@ private final List<Shard> shards;
     private final boolean goesByTable;
 
     TrimWishes(RetentionRules rules, List<DeletedRecords> deleted, List<Shard> shards, UnsavedSizes unsaved) {
-this.deleted = deleted;
+        this.deleted = deleted;
         this.rules = rules;
         this.shards = shards;
         this.unsaved = unsaved;
@@ -67,7 +67,8 @@ this.deleted = deleted;
                         roomBytes);
         return IntStream.range(0, shards.size())
                 .mapToObj(at -> {
-                    TableStamps through = dropped(shards.get(at)).max(deleted(shards.get(at))).atLeast(wholeFiles[at]);
+                    TableStamps through =
+                            dropped(shards.get(at)).max(deleted(shards.get(at))).atLeast(wholeFiles[at]);
                     return goesByTable ? histories.get(at).sizes().extend(through.max(shares.through(at))) : through;
                 })
                 .toList();
@@ -112,16 +113,21 @@ this.deleted = deleted;
     }
 
     private TableStamps deleted(Shard shard) {
-Map<Integer, Long> byTable = new HashMap<>();
-for (DeletedRecords each : deleted) {
-if (shard.logs().retainedTables(PartitionSet.ofTables(each.table())).findAny().isPresent()) {
-shard.logs().history().endedFiles().stream().filter(file -> file.end() <= each.through()).forEach(file -> byTable.merge(each.table(), file.end(), Math::max));
-}
-}
-return TableStamps.of(Stamps.NONE, byTable);
-}
+        Map<Integer, Long> byTable = new HashMap<>();
+        for (DeletedRecords each : deleted) {
+            if (shard.logs()
+                    .retainedTables(PartitionSet.ofTables(each.table()))
+                    .findAny()
+                    .isPresent()) {
+                shard.logs().history().endedFiles().stream()
+                        .filter(file -> file.end() <= each.through())
+                        .forEach(file -> byTable.merge(each.table(), file.end(), Math::max));
+            }
+        }
+        return TableStamps.of(Stamps.NONE, byTable);
+    }
 
-private boolean mustEndFile(Shard shard) {
+    private boolean mustEndFile(Shard shard) {
         History history = shard.logs().history();
         long openStart = history.latest().openStart();
         return isTooLarge(history.openFileBytes(), rules.cluster().retentionBytes())

@@ -1,12 +1,12 @@
 package braid.shard;
 
-import braid.model.Limits;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.shard.Command.Block;

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.model.PartitionIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -8,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.ShardRange;
 import braid.model.Stamps;
@@ -145,21 +145,29 @@ final class ChangedEnds {
     }
 
     /** A pinned table may have gained partitions of which this node has not heard. */
-private CompletableFuture<List<StreamEnd>> searchAll() {
-if (!feed.isPinned()) { return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1)); }
-long[] own = feed.tables().get(0).partitionsIn(fromSlot, toSlot).bounds();
-return own.length == 0 ? completedFuture(List.of()) : searchInTurn(PartitionIds.partition(own[0]), PartitionIds.partition(own[1] - 1));
-}
+    private CompletableFuture<List<StreamEnd>> searchAll() {
+        if (!feed.isPinned()) {
+            return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1));
+        }
+        long[] own = feed.tables().get(0).partitionsIn(fromSlot, toSlot).bounds();
+        return own.length == 0
+                ? completedFuture(List.of())
+                : searchInTurn(PartitionIds.partition(own[0]), PartitionIds.partition(own[1] - 1));
+    }
 
-/** In a first layout, each stream has the one range of its own number. */
-private PartitionSet partitionsOf(int lowest, int highest) {
-if (feed.isPinned()) { return PartitionSet.range(PartitionIds.of(feed.id(), lowest), PartitionIds.of(feed.id(), highest + 1)); }
-long from = Math.max(fromSlot, first.starts()[lowest]);
-long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
-return PartitionSet.union(feed.tables().stream().map(table -> table.partitionsIn(from, to)).toList());
-}
+    /** In a first layout, each stream has the one range of its own number. */
+    private PartitionSet partitionsOf(int lowest, int highest) {
+        if (feed.isPinned()) {
+            return PartitionSet.range(PartitionIds.of(feed.id(), lowest), PartitionIds.of(feed.id(), highest + 1));
+        }
+        long from = Math.max(fromSlot, first.starts()[lowest]);
+        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
+        return PartitionSet.union(feed.tables().stream()
+                .map(table -> table.partitionsIn(from, to))
+                .toList());
+    }
 
-private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
+    private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
         return steps.inTurn(
                 feed.id(),
                 () -> shard.equals(shards.get(shard.id()))
@@ -168,7 +176,7 @@ private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest)
     }
 
     private CompletableFuture<List<StreamEnd>> search(int lowest, int highest) {
-PartitionSet partitions = partitionsOf(lowest, highest);
+        PartitionSet partitions = partitionsOf(lowest, highest);
         if (!shard.logs().hasChangedAfter(partitions, after)) {
             return completedFuture(List.of());
         }

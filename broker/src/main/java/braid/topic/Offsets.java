@@ -1,14 +1,12 @@
 package braid.topic;
 
-import braid.catalog.DeletedRecords;
-import java.util.EnumSet;
-import java.util.Set;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.catalog.DeletedRecords;
 import braid.catalog.OffsetBases;
 import braid.catalog.RangeMove;
 import braid.catalog.RecoveredRanges;
@@ -48,8 +46,10 @@ import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.topic.TopicProtocol.FindTimestamp;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -67,7 +67,7 @@ final class Offsets {
 
     private static final long EXACTLY = -1;
 
-private static final Set<Goal> STARTS =
+    private static final Set<Goal> STARTS =
             EnumSet.of(Goal.EARLIEST, Goal.GIVEN_EARLIEST, Goal.RECENT_GIVEN_EARLIEST, Goal.FIRST_KEPT, Goal.TRIMMED);
 
     private static final long FIRST_STRIDE = Stamps.ofMillis(250);
@@ -93,9 +93,7 @@ private static final Set<Goal> STARTS =
     private long historyAfter = Stamps.NONE;
 
     private Offsets(NodeContext context, EraStarts eraStarts, ShardMap map, Feed feed, int stream) {
-        if (!feed.prefixes().isEmpty()
-                || stream < 0
-                || stream >= feed.kafkaPartitions()) {
+        if (!feed.prefixes().isEmpty() || stream < 0 || stream >= feed.kafkaPartitions()) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "'%s' has no Kafka partition %d.".formatted(feed.name(), stream));
         }
@@ -198,10 +196,12 @@ private static final Set<Goal> STARTS =
 
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
-        CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream().map(recovery -> keptBy(recovery, recoveries)).toList())
-.thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps));
-long deletedBelow = DeletedRecords.of(context.catalog(), feed.id()).offsetIn(stream);
-CompletableFuture<Point> found = switch (request.goal()) {
+        CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream()
+                        .map(recovery -> keptBy(recovery, recoveries))
+                        .toList())
+                .thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps));
+        long deletedBelow = DeletedRecords.of(context.catalog(), feed.id()).offsetIn(stream);
+        CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> startOfValuesOr(true, () -> lastingEarliest(request.given()));
             case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST -> startOfValuesOr(true, () -> givenEarliest(request));
             case FIRST_KEPT -> startOfValuesOr(false, () -> earliestUnlessAt(request.given()));
@@ -211,22 +211,38 @@ CompletableFuture<Point> found = switch (request.goal()) {
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
             case STAMP_TIME -> within((first, last) -> from(Stamps.ofMillis(request.given()), first, last));
             case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, true));
-case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
-case DELETABLE -> numbering.thenCompose(known -> within((first, last) -> lastBefore(
-Numbering.countAt(known.positionsBelow(Math.max(deletedBelow, request.given())), gaps), request.position().stamp(), first, last)));
+            case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
+            case DELETABLE ->
+                numbering.thenCompose(known -> within((first, last) -> lastBefore(
+                        Numbering.countAt(known.positionsBelow(Math.max(deletedBelow, request.given())), gaps),
+                        request.position().stamp(),
+                        first,
+                        last)));
             case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
         return found.thenCombine(numbering, (point, known) -> {
-long position = point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps);
-long deleted = known.positionsBelow(deletedBelow);
-boolean isDeleted = deletedBelow > 0 && STARTS.contains(request.goal()) && position != Offset.NONE && position <= deleted;
-return new Offset(isDeleted ? deleted : position, point.stamp, recoveries.size(), known.eras(), bases.first(), bases.bases(),
-isDeleted ? 0 : point.stranded, !isDeleted && point.isTrimmedBySize, request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT, gaps);
-});
-}
+            long position = point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps);
+            long deleted = known.positionsBelow(deletedBelow);
+            boolean isDeleted = deletedBelow > 0
+                    && STARTS.contains(request.goal())
+                    && position != Offset.NONE
+                    && position <= deleted;
+            return new Offset(
+                    isDeleted ? deleted : position,
+                    point.stamp,
+                    recoveries.size(),
+                    known.eras(),
+                    bases.first(),
+                    bases.bases(),
+                    isDeleted ? 0 : point.stranded,
+                    !isDeleted && point.isTrimmedBySize,
+                    request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
+                    gaps);
+        });
+    }
 
-/** Returns the last point that is not beyond a position, nor beyond a stamp. */
+    /** Returns the last point that is not beyond a position, nor beyond a stamp. */
     private CompletableFuture<Point> lastBefore(long position, long atMost, Point first, Point last) {
         if (position < first.changes() || atMost <= first.stamp()) {
             return completedFuture(first);
@@ -396,7 +412,10 @@ isDeleted ? 0 : point.stranded, !isDeleted && point.isTrimmedBySize, request.goa
      * A strict search is refused like one by the time of saving. What else was trimmed may have had any timestamp, as may a change that
      * a leap of the clocks has dated in the future.
      */
-    private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last, boolean isStrict) { return ShardDates.of(context, counts.partitionsIn(map).keySet()).thenCompose(byShard -> { long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
+    private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last, boolean isStrict) {
+        return ShardDates.of(context, counts.partitionsIn(map).keySet())
+                .thenCompose(byShard -> {
+                    long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
                     return (isStrict ? from(due, first, last) : completedFuture(first))
                             .thenCompose(kept -> counts.each(map.above(first.stamp()), (shard, set) -> {
                                 Dates dates = requireNonNull(byShard.get(shard));
@@ -443,7 +462,9 @@ isDeleted ? 0 : point.stranded, !isDeleted && point.isTrimmedBySize, request.goa
                     ErrorCode.CURSOR_EXPIRED,
                     "Offset %d has passed retention; the oldest kept is %d.".formatted(offset, first.changes()));
         }
-        return offset >= last.changes() ? completedFuture(last) : search(offset, first, last, FIRST_STRIDE, NEAR_CHANGES);
+        return offset >= last.changes()
+                ? completedFuture(last)
+                : search(offset, first, last, FIRST_STRIDE, NEAR_CHANGES);
     }
 
     /** Steps back in growing strides, since most readers are near the end, and then halves. */

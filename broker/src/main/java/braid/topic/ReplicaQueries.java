@@ -34,8 +34,7 @@ final class ReplicaQueries {
         context.leaders().requireRoom();
         long stamp = Stamps.ofMillis(Math.max(1, request.line().millis())) - 1;
         return context.catalog().requireFeed(request.feed()).thenCompose(feed -> {
-            if (request.stream() < 0
-                    || request.stream() >= feed.kafkaPartitions()) {
+            if (request.stream() < 0 || request.stream() >= feed.kafkaPartitions()) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "The feed has no such stream.");
             }
             ShardMap map = context.catalog().shardMap();

@@ -149,7 +149,9 @@ final class Splitter {
         if (feed == null && catalog.droppedTables().contains(batch.table())) {
             throw DroppedTables.refusal();
         }
-        if (feed == null || feed.tables().get(0).mayGain(batch.stream()) || (batch.identity() != 0 && batch.identity() != feed.identity())) {
+        if (feed == null
+                || feed.tables().get(0).mayGain(batch.stream())
+                || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "This node has not heard of table " + batch.table() + " yet.");
         }

@@ -1,6 +1,5 @@
 package braid.access;
 
-import braid.model.Limits;
 import static braid.catalog.Schema.TOKEN;
 import static braid.protocol.Arguments.require;
 
@@ -11,6 +10,7 @@ import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;

@@ -75,7 +75,7 @@ final class Definitions {
         new TopicRules(context, catalog, editor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
         new TopicEditor(context, catalog, editor).start();
-KeepingEditor.start(context.dispatcher(), catalog, editor);
+        KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
                         ListFeeds.class,

@@ -1,7 +1,7 @@
 package braid.control;
 
-import braid.catalog.DeletedRecords;
 import braid.catalog.CatalogCopy;
+import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
 import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;

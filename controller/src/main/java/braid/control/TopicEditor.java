@@ -1,8 +1,5 @@
 package braid.control;
 
-import braid.placement.TableRoom;
-import braid.model.KeyRule;
-import braid.model.Partitioner;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -21,12 +18,15 @@ import braid.model.BraidException;
 import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KeyRule;
 import braid.model.Limits;
+import braid.model.Partitioner;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.model.TopicPolicy;
 import braid.peer.NodeContext;
+import braid.placement.TableRoom;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
 /** On the catalog's leader: adds partitions to pinned tables, and deletes their first records. */
 final class TopicEditor {
     private static final int PARTITIONS_AT_ONCE = 64;
-    
+
     private static final long PATIENCE_MICROS = 2_000_000;
 
     private final NodeContext context;
@@ -60,48 +60,63 @@ final class TopicEditor {
     }
 
     /** Growth sends keys to other partitions, so a table that holds them to one may grow only while it is empty. */
-private CompletableFuture<Done> grow(GrowTable request) {
-Feed topic = pinnedTable(request.table(), request.identity());
-require(request.partitions() <= Limits.STREAMS, "A topic has at most %d partitions.", Limits.STREAMS);
-if (request.partitions() <= topic.kafkaPartitions()) { return completedFuture(new Done()); }
-CompletableFuture<Boolean> isEmpty = guardsNoKey(topic) ? completedFuture(false)
-: lowestOf(topic.kafkaPartitions(), (partition, unused) -> find(new FindOffset(topic.id(), partition, Goal.LATEST, 0)).thenApply(end -> -end.changes())).thenApply(most -> most == 0);
-return isEmpty.thenCompose(empty -> editor.edit(draft -> {
-Feed now = pinnedTable(request.table(), request.identity());
-require(empty || guardsNoKey(now),
-"More partitions would send the keys of topic %s to other partitions, so their records could be read out of order."
-+ " To accept that, as on Apache Kafka, first run 'braid table set %1$s --partitioner any'.", now.name());
-TableRoom.checkPartitions(catalog, request.partitions() - now.kafkaPartitions());
-if (!request.preview() && request.partitions() > now.kafkaPartitions()) { grow(draft, now.tables().get(0), request.partitions()); }
-}));
-}
+    private CompletableFuture<Done> grow(GrowTable request) {
+        Feed topic = pinnedTable(request.table(), request.identity());
+        require(request.partitions() <= Limits.STREAMS, "A topic has at most %d partitions.", Limits.STREAMS);
+        if (request.partitions() <= topic.kafkaPartitions()) {
+            return completedFuture(new Done());
+        }
+        CompletableFuture<Boolean> isEmpty = guardsNoKey(topic)
+                ? completedFuture(false)
+                : lowestOf(
+                                topic.kafkaPartitions(),
+                                (partition, unused) -> find(new FindOffset(topic.id(), partition, Goal.LATEST, 0))
+                                        .thenApply(end -> -end.changes()))
+                        .thenApply(most -> most == 0);
+        return isEmpty.thenCompose(empty -> editor.edit(draft -> {
+            Feed now = pinnedTable(request.table(), request.identity());
+            require(
+                    empty || guardsNoKey(now),
+                    "More partitions would send the keys of topic %s to other partitions, so their records could be read out of order."
+                            + " To accept that, as on Apache Kafka, first run 'braid table set %1$s --partitioner any'.",
+                    now.name());
+            TableRoom.checkPartitions(catalog, request.partitions() - now.kafkaPartitions());
+            if (!request.preview() && request.partitions() > now.kafkaPartitions()) {
+                grow(draft, now.tables().get(0), request.partitions());
+            }
+        }));
+    }
 
-/** The keys of a table with one partition are not looked at. */
-private static boolean guardsNoKey(Feed topic) {
-return topic.partitioner() == Partitioner.ANY || (topic.kafkaPartitions() > 1 && KeyRule.of(Partitioner.AUTO).equals(topic.keyRule()));
-}
+    /** The keys of a table with one partition are not looked at. */
+    private static boolean guardsNoKey(Feed topic) {
+        return topic.partitioner() == Partitioner.ANY
+                || (topic.kafkaPartitions() > 1 && KeyRule.of(Partitioner.AUTO).equals(topic.keyRule()));
+    }
 
-private void grow(Draft draft, Table table, int partitions) {
-if (catalog.get(DeletedRecords.KIND, table.id()) != null) {
-draft.put(DeletedRecords.KIND, table.id(), DeletedRecords.of(catalog, table.id()).withoutStamp());
-}
-TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
-if (policy.retention().limitsSize()
-                && policy.valueOf("retention.bytes").isPresent()) {
+    private void grow(Draft draft, Table table, int partitions) {
+        if (catalog.get(DeletedRecords.KIND, table.id()) != null) {
+            draft.put(
+                    DeletedRecords.KIND,
+                    table.id(),
+                    DeletedRecords.of(catalog, table.id()).withoutStamp());
+        }
+        TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
+        if (policy.retention().limitsSize() && policy.valueOf("retention.bytes").isPresent()) {
             // Kafka's limit is for each partition.
             long each = Math.min(
-                    Math.max(1, policy.retention().bytes() / table.partitions()),
-                    Long.MAX_VALUE / 2 / partitions);
+                    Math.max(1, policy.retention().bytes() / table.partitions()), Long.MAX_VALUE / 2 / partitions);
             draft.put(
                     RetentionRules.OF_TABLE,
                     table.id(),
-                    new RetentionRules.OfTable(
-                            table.id(), policy.retention().withSizeLimit(each * partitions)));
+                    new RetentionRules.OfTable(table.id(), policy.retention().withSizeLimit(each * partitions)));
         }
         for (Feed feed : catalog.feeds()) {
             if (feed.tables().contains(table)) {
                 Schema.Definition definition = requireNonNull(catalog.get(Schema.FEED, feed.id()));
-                draft.put(Schema.FEED, feed.id(), definition.with(definition.feed().withTable(table.grownTo(partitions))));
+                draft.put(
+                        Schema.FEED,
+                        feed.id(),
+                        definition.with(definition.feed().withTable(table.grownTo(partitions))));
             }
         }
     }
@@ -135,12 +150,14 @@ if (policy.retention().limitsSize()
                     // A partition that was added meanwhile may have records below that stamp.
                     long through = now.kafkaPartitions() == offsets.length ? lowest : Stamps.NONE;
                     DeletedRecords before = DeletedRecords.of(catalog, now.id());
-                    
+
                     draft.put(
                             DeletedRecords.KIND,
                             topic.id(),
                             before.and(new DeletedRecords(now.id(), offsets, through, recoveries)));
-if (before.offsets().length < offsets.length) { Definitions.checkRoom(catalog, draft); }
+                    if (before.offsets().length < offsets.length) {
+                        Definitions.checkRoom(catalog, draft);
+                    }
                 }));
     }
 
@@ -195,6 +212,10 @@ if (before.offsets().length < offsets.length) { Definitions.checkRoom(catalog, d
                 feed.isTable(),
                 "'%s' is a feed, which has no records or partitions of its own. Name one of its tables.",
                 table);
-        require(feed.isPinned(), "Table '%s' is partitioned by key, so it has no Kafka partitions of its own. For more, make a feed over it. To remove records, shorten its retention.", table);
-return feed; }
+        require(
+                feed.isPinned(),
+                "Table '%s' is partitioned by key, so it has no Kafka partitions of its own. For more, make a feed over it. To remove records, shorten its retention.",
+                table);
+        return feed;
+    }
 }

@@ -250,7 +250,9 @@ final class Probe {
         for (Feed feed : catalog.feeds()) {
             for (Shard shard : feed.isTable() ? led : List.<Shard>of()) {
                 ShardRange slots = catalog.shardMap().range(shard.id());
-                partitions += slots == null || !slots.isOpen() ? 0 : feed.tables().get(0).countIn(slots.from(), slots.to());
+                partitions += slots == null || !slots.isOpen()
+                        ? 0
+                        : feed.tables().get(0).countIn(slots.from(), slots.to());
             }
         }
         return partitions;

@@ -49,7 +49,8 @@ public record Feed(
         boolean isWithheld) {
 
     /** What Kafka allows in a topic's name, less what a command line would take for an option. */
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0," + (Limits.NAME_CHARS - 1) + "}");
+    private static final Pattern NAME =
+            Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0," + (Limits.NAME_CHARS - 1) + "}");
 
     /**
      * The layouts that a stream had before this hand-off are gone, and so are their changes.
@@ -74,7 +75,8 @@ public record Feed(
         if (!NAME.matcher(name).matches()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "A name has 1 to " + Limits.NAME_CHARS + " of the letters A to Z, digits, '_', '.' and '-', and starts with neither of the"
+                    "A name has 1 to " + Limits.NAME_CHARS
+                            + " of the letters A to Z, digits, '_', '.' and '-', and starts with neither of the"
                             + " last two. '" + name + "' does not.");
         }
     }
@@ -200,23 +202,42 @@ public record Feed(
     }
 
     /** Returns this feed with a newer form of one of its tables. */
-public Feed withTable(Table newer) {
-List<Table> all = tables.stream().map(table -> table.id() == newer.id() ? newer : table).toList();
-return new Feed(id, identity, name, all, prefixes, homes, layouts, settled, oldestKept, horizons, earliest, keyRule, isWithheld);
-}
+    public Feed withTable(Table newer) {
+        List<Table> all = tables.stream()
+                .map(table -> table.id() == newer.id() ? newer : table)
+                .toList();
+        return new Feed(
+                id,
+                identity,
+                name,
+                all,
+                prefixes,
+                homes,
+                layouts,
+                settled,
+                oldestKept,
+                horizons,
+                earliest,
+                keyRule,
+                isWithheld);
+    }
 
-/** Returns whether this is the own feed of a pinned table. */
-public boolean isPinned() { return isTable() && tables.get(0).pinned(); }
+    /** Returns whether this is the own feed of a pinned table. */
+    public boolean isPinned() {
+        return isTable() && tables.get(0).pinned();
+    }
 
-/** Returns the number of its Kafka partitions: the streams of its first layout, or a pinned table's own partitions. */
-public int kafkaPartitions() { return isPinned() ? tables.get(0).partitions() : layouts.get(0).streams(); }
+    /** Returns the number of its Kafka partitions: the streams of its first layout, or a pinned table's own partitions. */
+    public int kafkaPartitions() {
+        return isPinned() ? tables.get(0).partitions() : layouts.get(0).streams();
+    }
 
-/** Returns by shard what one of those holds. */
-public SortedMap<Integer, PartitionSet> partitionsOfKafka(int partition, SlotShards owners) {
-return partitionsOf(isPinned() ? View.partition(partition) : partition, layouts.get(0), owners);
-}
+    /** Returns by shard what one of those holds. */
+    public SortedMap<Integer, PartitionSet> partitionsOfKafka(int partition, SlotShards owners) {
+        return partitionsOf(isPinned() ? View.partition(partition) : partition, layouts.get(0), owners);
+    }
 
-/** Returns whether Kafka clients can use this feed. */
+    /** Returns whether Kafka clients can use this feed. */
     public boolean hasTopic() {
         return prefixes.isEmpty() && !isWithheld;
     }

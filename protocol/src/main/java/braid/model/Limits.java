@@ -2,8 +2,8 @@ package braid.model;
 
 /** The sizes beyond which Braid refuses. */
 public final class Limits {
-/** The characters in the name of a table or a feed, as in that of a Kafka topic. */
-public static final int NAME_CHARS = 249;
+    /** The characters in the name of a table or a feed, as in that of a Kafka topic. */
+    public static final int NAME_CHARS = 249;
 
     public static final int KEY_BYTES = 16 << 10;
     public static final int VALUE_BYTES = 1 << 20;

@@ -112,10 +112,11 @@ public record Table(
             return (partition * slots() / partitions + turn()) % slots();
         }
         if (pinned && partition >= ranges) {
-long last = slotOf(ranges - 1);
-return Math.min(last + partition - ranges + 1, (last / SLOTS_PER_SHARD + 1) * SLOTS_PER_SHARD - 1);
-}
-Range range = range(Layout.shareOf(partition, ranges, firstPartitions())); return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
+            long last = slotOf(ranges - 1);
+            return Math.min(last + partition - ranges + 1, (last / SLOTS_PER_SHARD + 1) * SLOTS_PER_SHARD - 1);
+        }
+        Range range = range(Layout.shareOf(partition, ranges, firstPartitions()));
+        return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
     }
 
     /** Returns the shard that had a partition when the cluster formed. {@link Owners#shardOf} says which has it now. */
@@ -128,16 +129,18 @@ Range range = range(Layout.shareOf(partition, ranges, firstPartitions())); retur
     }
 
     /** Returns how many partitions the table has in a range of slots. */
-public long countIn(long fromSlot, long toSlot) {
-long[] bounds = partitionsIn(fromSlot, toSlot).bounds();
-long end = PartitionIds.of(id, partitions);
-long count = 0;
-for (int i = 0; i < bounds.length; i += 2) { count += Math.max(0, Math.min(end, bounds[i + 1]) - bounds[i]); }
-return count;
-}
+    public long countIn(long fromSlot, long toSlot) {
+        long[] bounds = partitionsIn(fromSlot, toSlot).bounds();
+        long end = PartitionIds.of(id, partitions);
+        long count = 0;
+        for (int i = 0; i < bounds.length; i += 2) {
+            count += Math.max(0, Math.min(end, bounds[i + 1]) - bounds[i]);
+        }
+        return count;
+    }
 
-/** Returns the partitions in a range of slots, with those that a pinned table may yet gain there. */
-public PartitionSet partitionsIn(long fromSlot, long toSlot) {
+    /** Returns the partitions in a range of slots, with those that a pinned table may yet gain there. */
+    public PartitionSet partitionsIn(long fromSlot, long toSlot) {
         if (ranges == 0 && fromSlot < turn() && turn() < toSlot) {
             return PartitionSet.union(List.of(partitionsIn(fromSlot, turn()), partitionsIn(turn(), toSlot)));
         }
@@ -199,12 +202,14 @@ public PartitionSet partitionsIn(long fromSlot, long toSlot) {
         return range.slots <= SLOTS_PER_SHARD ? 0 : id * SLOTS_PER_SHARD % range.slots;
     }
 
-    private int firstPartitions() { return pinned ? ranges : partitions; }
+    private int firstPartitions() {
+        return pinned ? ranges : partitions;
+    }
 
-private int partitionsBefore(long slot) {
-if (pinned && slot > slotOf(ranges - 1)) {
-return slot > slotOf(Limits.STREAMS - 1) ? Limits.STREAMS : (int) (ranges + slot - slotOf(ranges - 1) - 1);
-}
+    private int partitionsBefore(long slot) {
+        if (pinned && slot > slotOf(ranges - 1)) {
+            return slot > slotOf(Limits.STREAMS - 1) ? Limits.STREAMS : (int) (ranges + slot - slotOf(ranges - 1) - 1);
+        }
         if (ranges == 0 || slot == slots()) {
             return (int) ((slot * partitions + slots() - 1) / slots());
         }

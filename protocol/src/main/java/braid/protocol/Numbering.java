@@ -97,7 +97,7 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
     }
 
     /** Returns how many positions have lower offsets than one, even if that lies in a gap. */
-public long positionsBelow(long offset) {
+    public long positionsBelow(long offset) {
         long low = positionAt(0, gaps);
         long high = positionAt(offset, gaps);
         while (low < high) {
@@ -109,9 +109,9 @@ public long positionsBelow(long offset) {
             }
         }
         return low;
-}
+    }
 
-/** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
+    /** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
     public boolean isInTrimmedEra(long offset) {
         int next = eras.lastIndexOf(Offset.NONE);
         return next >= 0 && (offset == 0 || offset >= first) && offset < bases.get(next) - COUNTED_BACK;

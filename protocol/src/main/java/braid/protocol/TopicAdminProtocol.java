@@ -1,10 +1,11 @@
 package braid.protocol;
 
 import braid.link.LinkProtocol.Done;
-import java.util.List;
 import braid.link.Request;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
+
 /** What Kafka's clients may do to a table's topic, beyond what {@link TableProtocol} has. Tags 1760 and 1761. Both are safe to repeat. */
 public final class TopicAdminProtocol implements Vocabulary.Protocol {
     /** Gives a pinned table at least so many partitions. */

@@ -1,6 +1,5 @@
 package braid.history;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.PartitionIds;

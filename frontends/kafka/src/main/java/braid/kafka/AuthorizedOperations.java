@@ -48,7 +48,9 @@ record AuthorizedOperations(Token token) {
                 | bit(DESCRIBE_CONFIGS)
                 | (token.may(Level.READ, topic.name()) ? bit(READ) : 0)
                 | (token.may(Level.WRITE, topic.name()) && topic.isTable() ? bit(WRITE) : 0)
-                | (token.may(Level.ADMIN, topic.name()) ? bit(CREATE) | bit(DELETE) | bit(AclOperation.ALTER) | bit(AclOperation.ALTER_CONFIGS) : 0);
+                | (token.may(Level.ADMIN, topic.name())
+                        ? bit(CREATE) | bit(DELETE) | bit(AclOperation.ALTER) | bit(AclOperation.ALTER_CONFIGS)
+                        : 0);
     }
 
     private static int bit(AclOperation operation) {

@@ -27,7 +27,7 @@ final class Broker {
     final KeyOrder keyOrder = new KeyOrder();
     final KeyPlacement keyPlacement = new KeyPlacement();
     final WrittenStarts writtenStarts = new WrittenStarts(this);
-final RefusalLog complaints;
+    final RefusalLog complaints;
     final CoordinatorLocator directory;
     final BatchCache cache;
     final KafkaCoordinator coordinator;
@@ -111,7 +111,7 @@ final RefusalLog complaints;
 
     private void sweep() {
         cache.sweep();
-writtenStarts.sweep();
+        writtenStarts.sweep();
         sweepGroups();
         if (!connections.isEmpty()) {
             Futures.whenDone(loop, directory.refresh(), brokers -> {}, later -> {});

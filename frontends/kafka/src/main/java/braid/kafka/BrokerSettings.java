@@ -55,7 +55,6 @@ final class BrokerSettings {
                 entry("group.consumer.session.timeout.ms", ConfigType.INT, ConsumerHeartbeat.SESSION_MILLIS),
                 entry("group.max.session.timeout.ms", ConfigType.INT, MembershipRequests.MAX_SESSION_MILLIS),
                 entry("group.min.session.timeout.ms", ConfigType.INT, MembershipRequests.MIN_SESSION_MILLIS),
-                
                 entry("node.id", ConfigType.INT, node.nodeId()),
                 entry("num.partitions", ConfigType.INT, topics.defaultPartitions)));
         topics.of(TopicPolicy.DEFAULT, 1).forEach((name, value) -> {

@@ -125,9 +125,7 @@ final class EndChecks {
             map = present;
             shards = partition.cache.shardsOf(partition, present);
             Feed feed = partition.feed;
-            hasEndedShards = feed.partitionsOfKafka(partition.stream, present)
-                            .size()
-                    > shards.size();
+            hasEndedShards = feed.partitionsOfKafka(partition.stream, present).size() > shards.size();
             onCounted();
         }
         return shards;

@@ -40,8 +40,11 @@ final class LogStart {
         if (!isKnown()) {
             return FetchPosition.UNKNOWN;
         }
-        return Math.max(partition.cache.broker.context.deletedBelow(partition.feed, partition.stream),
-position < partition.end() ? partition.numbering.offsetAfter(position) : partition.numbering.offsetAt(position));
+        return Math.max(
+                partition.cache.broker.context.deletedBelow(partition.feed, partition.stream),
+                position < partition.end()
+                        ? partition.numbering.offsetAfter(position)
+                        : partition.numbering.offsetAt(position));
     }
 
     /** Returns whether no lookup is under way, and no trim calls for one. */

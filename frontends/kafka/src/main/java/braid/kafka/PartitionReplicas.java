@@ -1,13 +1,13 @@
 package braid.kafka;
 
-import java.util.stream.IntStream;
-import braid.model.Table;
 import braid.model.Feed;
 import braid.model.SlotShards;
+import braid.model.Table;
 import braid.protocol.KafkaProtocol.ShardCopies;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A Kafka partition's replicas. Its records may lie in several shards, and it is as safe as the weakest of those. */
@@ -20,10 +20,12 @@ final class PartitionReplicas {
     /** Returns the copies of each partition's weakest shard. One that can have no records gets those of the first shard. */
     static List<ShardCopies> of(Feed topic, List<ShardCopies> byShard) {
         if (topic.isPinned()) {
-Table table = topic.tables().get(0);
-return IntStream.range(0, table.partitions()).mapToObj(partition -> byShard.get(table.foundingShardOf(partition))).toList();
-}
-List<BitSet> shards =
+            Table table = topic.tables().get(0);
+            return IntStream.range(0, table.partitions())
+                    .mapToObj(partition -> byShard.get(table.foundingShardOf(partition)))
+                    .toList();
+        }
+        List<BitSet> shards =
                 Stream.generate(BitSet::new).limit(Topics.partitionsOf(topic)).toList();
         topic.markShards(topic.layouts().get(0), SlotShards.FOUNDING, shards::get);
         return shards.stream()

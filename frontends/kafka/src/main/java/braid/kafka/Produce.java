@@ -62,7 +62,8 @@ final class Produce {
     static CompletableFuture<InitProducerIdResponseData> newProducer(Call<InitProducerIdRequestData> call) {
         InitProducerIdResponseData reply = new InitProducerIdResponseData();
         if (call.request().transactionalId() != null) {
-            return completedFuture(reply.setErrorCode(MissingFeatures.refuseTransactions(call).code()));
+            return completedFuture(
+                    reply.setErrorCode(MissingFeatures.refuseTransactions(call).code()));
         }
         return KafkaErrors.orElse(
                 call.caller().client.call(new NewProducer()).thenApply(made -> reply.setProducerId(made.id())),
@@ -129,7 +130,9 @@ final class Produce {
                                 answer,
                                 assurance,
                                 saved -> outcomes.add(KafkaErrors.orElse(
-                                        withLogStart(feed, answer, saved).thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
+                                        withLogStart(feed, answer, saved)
+                                                .thenAccept(offset -> acknowledge(feed, answer, offset)),
+                                        refuse)))),
                 refuse);
     }
 
@@ -284,13 +287,19 @@ final class Produce {
                 });
     }
 
-    private CompletableFuture<Long> withLogStart(Feed table, PartitionProduceResponse answer, CompletableFuture<Long> saved) {
-if (!table.isPinned() || call.request().acks() == 0) { return saved; }
-CompletableFuture<Long> start = call.broker().writtenStarts.of(table, answer.index());
-return saved.thenCompose(offset -> start.thenApply(first -> { answer.setLogStartOffset(first); return offset; }));
-}
+    private CompletableFuture<Long> withLogStart(
+            Feed table, PartitionProduceResponse answer, CompletableFuture<Long> saved) {
+        if (!table.isPinned() || call.request().acks() == 0) {
+            return saved;
+        }
+        CompletableFuture<Long> start = call.broker().writtenStarts.of(table, answer.index());
+        return saved.thenCompose(offset -> start.thenApply(first -> {
+            answer.setLogStartOffset(first);
+            return offset;
+        }));
+    }
 
-private static void acknowledge(Feed table, PartitionProduceResponse answer, long offset) {
+    private static void acknowledge(Feed table, PartitionProduceResponse answer, long offset) {
         if (table.isPinned() && offset != Outcome.NO_OFFSET) {
             answer.setBaseOffset(offset);
         }

@@ -31,14 +31,16 @@ final class RecordDeletion {
     private RecordDeletion() {}
 
     /** Throws if the record at an offset has been deleted. Its file may not have been trimmed yet. */
-static void requireKept(Broker broker, Feed feed, int partition, long offset) {
-long start = broker.context.deletedBelow(feed, partition);
-if (offset < start && start > 0) {
-throw new BraidException(ErrorCode.CURSOR_EXPIRED, "DeleteRecords has removed offset %d; the oldest kept is %d.".formatted(offset, start));
-}
-}
+    static void requireKept(Broker broker, Feed feed, int partition, long offset) {
+        long start = broker.context.deletedBelow(feed, partition);
+        if (offset < start && start > 0) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "DeleteRecords has removed offset %d; the oldest kept is %d.".formatted(offset, start));
+        }
+    }
 
-static CompletableFuture<DeleteRecordsResponseData> start(Call<DeleteRecordsRequestData> call) {
+    static CompletableFuture<DeleteRecordsResponseData> start(Call<DeleteRecordsRequestData> call) {
         call.requireFew(call.request().topics(), DeleteRecordsTopic::partitions);
         return Futures.all(call.request().topics().stream()
                         .map(topic -> delete(call, topic))

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Finds the offset at the beginning of a partition, at its end, or at a time. */
 final class Seeks {
@@ -46,10 +46,7 @@ final class Seeks {
                         .topic(topic, stream)
                         .thenCompose(feed -> call.caller()
                                 .outages
-                                .either(
-                                        feed,
-                                        stream,
-                                        () -> find(call, feed, stream, time), Outages::refusal));
+                                .either(feed, stream, () -> find(call, feed, stream, time), Outages::refusal));
         return KafkaErrors.orElse(answer, why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
@@ -59,12 +56,15 @@ final class Seeks {
                 .thenApply(found -> found.setPartitionIndex(stream));
     }
 
-    private static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long time) {
-if (time == ListOffsetsRequest.MAX_TIMESTAMP) { return TimeSearch.findGreatest(call, feed, stream); }
-return time >= 0 ? TimeSearch.find(call, feed, stream, Goal.TIMESTAMP, time) : atEdge(call, feed, stream, time);
-}
+    private static CompletableFuture<ListOffsetsPartitionResponse> find(
+            Call<?> call, Feed feed, int stream, long time) {
+        if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
+            return TimeSearch.findGreatest(call, feed, stream);
+        }
+        return time >= 0 ? TimeSearch.find(call, feed, stream, Goal.TIMESTAMP, time) : atEdge(call, feed, stream, time);
+    }
 
-private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
+    private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
             Call<?> call, Feed feed, int stream, long which) {
         long reader = which == EARLIEST_TIMESTAMP && SkipGuard.isNeededFor(call) ? SkipGuard.readerOf(call) : 0;
         if (reader != 0) {

@@ -260,8 +260,8 @@ record StartOffsets(
 
     /** Records that seem older than the group may then be newer. */
     private boolean isUnsure(int partition, Past past) {
-        return past.since.isUnsureIn(feed.partitionsOfKafka(partition, caller.shardMap())
-                .keySet());
+        return past.since.isUnsureIn(
+                feed.partitionsOfKafka(partition, caller.shardMap()).keySet());
     }
 
     private boolean resumes(Past past, boolean hasNews) {

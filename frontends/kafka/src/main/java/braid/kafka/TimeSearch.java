@@ -42,20 +42,27 @@ final class TimeSearch {
     static CompletableFuture<ListOffsetsPartitionResponse> findGreatest(Call<?> call, Feed feed, int stream) {
         LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search =
                 millis -> call.awaited().thenCompose(waits -> find(call, feed, stream, Goal.KEPT_TIMESTAMP, millis));
-        
+
         return search.apply(0)
                 .thenCompose(first ->
                         first.offset() < 0 ? completedFuture(first) : narrow(search, first, Long.MAX_VALUE, 1));
     }
 
     /** Looks above the best record in growing strides, and then bisects up to a time beyond which there is none. */
-private static CompletableFuture<ListOffsetsPartitionResponse> narrow(LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search, ListOffsetsPartitionResponse best, long atMost, long stride) {
-if (best.timestamp() >= atMost) { return completedFuture(best); }
-long step = Math.min(stride, (atMost - best.timestamp() - 1) / 2 + 1);
-return search.apply(best.timestamp() + step).thenCompose(next -> next.offset() < 0
-? narrow(search, best, best.timestamp() + step - 1, step)
-: narrow(search, next, atMost, Math.min(step, Long.MAX_VALUE / 16) * 16));
-}
+    private static CompletableFuture<ListOffsetsPartitionResponse> narrow(
+            LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search,
+            ListOffsetsPartitionResponse best,
+            long atMost,
+            long stride) {
+        if (best.timestamp() >= atMost) {
+            return completedFuture(best);
+        }
+        long step = Math.min(stride, (atMost - best.timestamp() - 1) / 2 + 1);
+        return search.apply(best.timestamp() + step)
+                .thenCompose(next -> next.offset() < 0
+                        ? narrow(search, best, best.timestamp() + step - 1, step)
+                        : narrow(search, next, atMost, Math.min(step, Long.MAX_VALUE / 16) * 16));
+    }
 
     /** Takes {@link Goal#TIMESTAMP}, which refuses to pass over removed records, or {@link Goal#KEPT_TIMESTAMP}. */
     static CompletableFuture<ListOffsetsPartitionResponse> find(
@@ -67,7 +74,9 @@ return search.apply(best.timestamp() + step).thenCompose(next -> next.offset() <
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && isCompacted
                         ? call.caller()
                                 .offset(feed, stream, Goal.EARLIEST, 0)
-                                .thenCompose(start -> new TimeSearch(start, call.broker().context.deletedBelow(feed, stream), goal, millis).inValues(call, feed, stream))
+                                .thenCompose(start -> new TimeSearch(
+                                                start, call.broker().context.deletedBelow(feed, stream), goal, millis)
+                                        .inValues(call, feed, stream))
                         : CompletableFuture.failedFuture(error));
     }
 
@@ -78,7 +87,9 @@ return search.apply(best.timestamp() + step).thenCompose(next -> next.offset() <
         }
         return call.caller()
                 .readUntilNow(feed, stream, start.stamp())
-                .thenCompose(reader -> new TimeSearch(start, call.broker().context.deletedBelow(feed, stream), goal, millis).read(reader, call.broker().loop));
+                .thenCompose(
+                        reader -> new TimeSearch(start, call.broker().context.deletedBelow(feed, stream), goal, millis)
+                                .read(reader, call.broker().loop));
     }
 
     /** The latest values have no index of times, so they are read from the beginning, for as long as the client waits. */
@@ -141,7 +152,7 @@ return search.apply(best.timestamp() + step).thenCompose(next -> next.offset() <
 
     private void consider(long timestamp) {
         boolean isDeleted = numbering.offsetAfter(position) < deletedBelow;
-if (timestamp >= millis && isDeleted && goal == Goal.TIMESTAMP) {
+        if (timestamp >= millis && isDeleted && goal == Goal.TIMESTAMP) {
             found.completeExceptionally(
                     new BraidException(
                             ErrorCode.CURSOR_EXPIRED,

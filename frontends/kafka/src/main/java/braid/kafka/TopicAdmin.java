@@ -1,10 +1,8 @@
 package braid.kafka;
 
-import braid.server.FrontendContext;
-import braid.server.Settings;
-import braid.client.Admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.client.Admin;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -14,6 +12,8 @@ import braid.model.Partitioner;
 import braid.model.Right.Level;
 import braid.model.TopicPolicy;
 import braid.protocol.CompactedProtocol.ReadPolicy;
+import braid.server.FrontendContext;
+import braid.server.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,17 +54,24 @@ final class TopicAdmin {
                 });
     }
 
-    static boolean createsWhenNamed(FrontendContext node) { return node.configuration().get(Settings.CREATE_TOPICS).orElse(false); }
+    static boolean createsWhenNamed(FrontendContext node) {
+        return node.configuration().get(Settings.CREATE_TOPICS).orElse(false);
+    }
 
-/** Creates a topic with the default settings, or finds the one that another client has just created. */
-static CompletableFuture<Feed> createNamed(Call<?> call, String name) {
-Caller caller = call.caller();
-return caller.client.admin().onlyIf(call::awaited).createPinnedTable(name, Admin.DEFAULT_STREAMS, partitionerFor(call, name))
-.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.ALREADY_EXISTS) || Futures.isRefusal(error, ErrorCode.CONFLICT)
-? caller.freshTopic(name) : CompletableFuture.failedFuture(error));
-}
+    /** Creates a topic with the default settings, or finds the one that another client has just created. */
+    static CompletableFuture<Feed> createNamed(Call<?> call, String name) {
+        Caller caller = call.caller();
+        return caller.client
+                .admin()
+                .onlyIf(call::awaited)
+                .createPinnedTable(name, Admin.DEFAULT_STREAMS, partitionerFor(call, name))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.ALREADY_EXISTS)
+                                || Futures.isRefusal(error, ErrorCode.CONFLICT)
+                        ? caller.freshTopic(name)
+                        : CompletableFuture.failedFuture(error));
+    }
 
-static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
+    static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
         call.requireFew(call.request().resources());
         return TopicSettings.of(call)
                 .thenCompose(settings -> Futures.all(call.request().resources().stream()
@@ -125,7 +132,8 @@ static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<Descr
                         .onlyIf(call::awaited)
                         .keeping(policy)
                         .createPinnedTable(topic.name(), partitions, partitionerFor(call, topic.name()))
-                        .thenApply(feed -> accepted(result.setTopicId(TopicIds.of(feed)), Topics.partitionsOf(feed), settings, policy));
+                        .thenApply(feed -> accepted(
+                                result.setTopicId(TopicIds.of(feed)), Topics.partitionsOf(feed), settings, policy));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
     }
 
@@ -169,7 +177,7 @@ static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<Descr
 
     private static CompletableFuture<DescribeConfigsResult> describe(
             Call<?> call, DescribeConfigsResource resource, TopicSettings settings) {
-Caller caller = call.caller();
+        Caller caller = call.caller();
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setErrorMessage(null)
                 .setResourceType(resource.resourceType())

@@ -1,12 +1,12 @@
 package braid.kafka;
 
-import braid.protocol.TableProtocol.TableDrop;
-import braid.client.Admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.client.Admin;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.ErrorCode;
+import braid.protocol.TableProtocol.TableDrop;
 import braid.protocol.TopicAdminProtocol.GrowTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +27,7 @@ final class TopicChanges {
 
     static CompletableFuture<DeleteTopicsResponseData> delete(Call<DeleteTopicsRequestData> call) {
         List<String> topics = new ArrayList<>(call.request().topicNames());
-        call.request()
-                .topics()
-                .forEach(topic -> topics.add(TopicIds.nameOrAlias(topic.name(), topic.topicId())));
+        call.request().topics().forEach(topic -> topics.add(TopicIds.nameOrAlias(topic.name(), topic.topicId())));
         call.requireFew(topics);
         return Futures.all(topics.stream()
                         .distinct()
@@ -53,12 +51,17 @@ final class TopicChanges {
                         .thenCompose(feed -> {
                             result.setName(feed.name()).setTopicId(TopicIds.of(feed));
                             Admin admin = call.caller().client.admin().onlyIf(call::awaited);
-return feed.isTable() ? admin.dropTable(new TableDrop(feed.name(), feed.identity(), 0, List.of())) : admin.dropFeed(feed.name());
+                            return feed.isTable()
+                                    ? admin.dropTable(new TableDrop(feed.name(), feed.identity(), 0, List.of()))
+                                    : admin.dropFeed(feed.name());
                         })
-                        .thenCompose(done -> untilKnownHere(call)).thenApply(known -> result),
+                        .thenCompose(done -> untilKnownHere(call))
+                        .thenApply(known -> result),
                 why -> {
-                    Errors error = why.code() == ErrorCode.CONFLICT ? Errors.POLICY_VIOLATION : KafkaErrors.ofTopic(why);
-return result.setErrorMessage(ReplyText.of(why)).setErrorCode((id == null ? error : KafkaErrors.byId(error)).code());
+                    Errors error =
+                            why.code() == ErrorCode.CONFLICT ? Errors.POLICY_VIOLATION : KafkaErrors.ofTopic(why);
+                    return result.setErrorMessage(ReplyText.of(why))
+                            .setErrorCode((id == null ? error : KafkaErrors.byId(error)).code());
                 });
     }
 
@@ -93,7 +96,8 @@ return result.setErrorMessage(ReplyText.of(why)).setErrorCode((id == null ? erro
                                 "Braid places replicas itself. Give only a number of partitions."));
                     }
                     return change(
-                                    call, new GrowTable(
+                                    call,
+                                    new GrowTable(
                                             name,
                                             feed.identity(),
                                             asked.count(),
@@ -111,13 +115,15 @@ return result.setErrorMessage(ReplyText.of(why)).setErrorCode((id == null ? erro
     }
 
     static CompletableFuture<?> change(Call<?> call, Request<?> change) {
-return call.awaited().thenCompose(waits -> call.caller().client.call(change)).thenCompose(done -> untilKnownHere(call));
-}
+        return call.awaited()
+                .thenCompose(waits -> call.caller().client.call(change))
+                .thenCompose(done -> untilKnownHere(call));
+    }
 
-/** Waits until this node knows of a change too, since its client may ask about the topic next. */
-private static CompletableFuture<?> untilKnownHere(Call<?> call) {
-return call.broker().context.refreshCatalog().handle((fresh, catalogIsDown) -> true);
-}
+    /** Waits until this node knows of a change too, since its client may ask about the topic next. */
+    private static CompletableFuture<?> untilKnownHere(Call<?> call) {
+        return call.broker().context.refreshCatalog().handle((fresh, catalogIsDown) -> true);
+    }
 
     private static CreatePartitionsTopicResult refusal(String topic, Errors error, String why) {
         return new CreatePartitionsTopicResult()

@@ -190,8 +190,6 @@ class CompactionTest extends ClusterFixture {
         assertThatThrownBy(() -> alter("hashed", OpType.SET, "cleanup.policy", "compact"))
                 .hasCauseInstanceOf(InvalidConfigurationException.class)
                 .hasMessageContainingAll("--keep latest", "from snapshot");
-
-        
     }
 
     private void create(String topic, Map<String, String> settings) throws Exception {

@@ -1,9 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
-
-import braid.model.Partitioner;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +8,7 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.model.Partitioner;
 import braid.model.TopicPolicy;
 import braid.protocol.CompactedProtocol.ReadPolicy;
 import java.time.Duration;
@@ -29,6 +26,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
@@ -41,6 +39,7 @@ import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +73,7 @@ class TopicAdminTest extends ClusterFixture {
         try (Admin admin = cluster.admin();
                 var group = cluster.consumer("group.id", "growing", "metadata.max.age.ms", 200)) {
             create(admin, "growing", 3);
-cluster.braid.await(cluster.braid.admin().setPartitioner("growing", Partitioner.ANY));
+            cluster.braid.await(cluster.braid.admin().setPartitioner("growing", Partitioner.ANY));
             cluster.braid.await(cluster.braid.admin().createFeed("over-growing", List.of("growing"), 2));
             group.subscribe(List.of("growing"));
             TestCluster.await(
@@ -112,57 +111,69 @@ cluster.braid.await(cluster.braid.admin().setPartitioner("growing", Partitioner.
     }
 
     @ParameterizedTest
-@ValueSource(ints = {1, 3})
-void aTopicWhoseKeysWouldMoveGrowsOnlyIfItsOwnerAcceptsThat(int partitions) throws Exception {
-String keyed = "keyed" + partitions;
-try (Admin admin = cluster.admin(); var producer = cluster.producer()) {
-create(admin, keyed, partitions);
-for (int key = 0; key < 5; key++) { producer.send(new ProducerRecord<>(keyed, "key" + key, "")).get(); }
-assertThatThrownBy(() -> grow(admin, keyed, 5)).hasCauseInstanceOf(InvalidPartitionsException.class).hasMessageContaining("--partitioner any");
+    @ValueSource(ints = {1, 3})
+    void aTopicWhoseKeysWouldMoveGrowsOnlyIfItsOwnerAcceptsThat(int partitions) throws Exception {
+        String keyed = "keyed" + partitions;
+        try (Admin admin = cluster.admin();
+                var producer = cluster.producer()) {
+            create(admin, keyed, partitions);
+            for (int key = 0; key < 5; key++) {
+                producer.send(new ProducerRecord<>(keyed, "key" + key, "")).get();
+            }
+            assertThatThrownBy(() -> grow(admin, keyed, 5))
+                    .hasCauseInstanceOf(InvalidPartitionsException.class)
+                    .hasMessageContaining("--partitioner any");
 
-cluster.braid.await(cluster.braid.admin().setPartitioner(keyed, Partitioner.ANY));
-grow(admin, keyed, 5);
-assertThat(send(keyed, 4, 1)).isZero();
-}
-}
+            cluster.braid.await(cluster.braid.admin().setPartitioner(keyed, Partitioner.ANY));
+            grow(admin, keyed, 5);
+            assertThat(send(keyed, 4, 1)).isZero();
+        }
+    }
 
-@Test
-void aTopicGrowsWhileItIsEmptyOrHasNoKeysAndThenHoldsKeysToItsNewSize() throws Exception {
-try (Admin admin = cluster.admin(); var producer = cluster.producer()) {
-create(admin, "keyless", 1);
-grow(admin, "keyless", 2);
-producer.send(new ProducerRecord<>("keyless", "")).get();
-grow(admin, "keyless", 7);
-}
-try (var producer = cluster.producer()) {
-for (int key = 0; key < 100; key++) { producer.send(new ProducerRecord<>("keyless", "key" + key, "")).get(); }
-assertThatThrownBy(() -> send("keyless", 6, 1)).hasMessageContaining("places keys by murmur2");
-}
-}
+    @Test
+    void aTopicGrowsWhileItIsEmptyOrHasNoKeysAndThenHoldsKeysToItsNewSize() throws Exception {
+        try (Admin admin = cluster.admin();
+                var producer = cluster.producer()) {
+            create(admin, "keyless", 1);
+            grow(admin, "keyless", 2);
+            producer.send(new ProducerRecord<>("keyless", "")).get();
+            grow(admin, "keyless", 7);
+        }
+        try (var producer = cluster.producer()) {
+            for (int key = 0; key < 100; key++) {
+                producer.send(new ProducerRecord<>("keyless", "key" + key, "")).get();
+            }
+            assertThatThrownBy(() -> send("keyless", 6, 1)).hasMessageContaining("places keys by murmur2");
+        }
+    }
 
-@Test
-void aNameMayBeAsLongAsOnKafka() throws Exception {
-String name = "n".repeat(249);
-try (Admin admin = cluster.admin(); var group = cluster.consumer("group.id", "long", "auto.offset.reset", "earliest")) {
-create(admin, name, 1);
-send(name, 0, 1);
-group.subscribe(List.of(name));
-assertThat(TestCluster.take(group, 1)).hasSize(1);
-group.commitSync();
-assertThatThrownBy(() -> create(admin, name + "n", 1)).hasCauseInstanceOf(InvalidTopicException.class);
-}
-}
+    @Test
+    void aNameMayBeAsLongAsOnKafka() throws Exception {
+        String name = "n".repeat(249);
+        try (Admin admin = cluster.admin();
+                var group = cluster.consumer("group.id", "long", "auto.offset.reset", "earliest")) {
+            create(admin, name, 1);
+            send(name, 0, 1);
+            group.subscribe(List.of(name));
+            assertThat(TestCluster.take(group, 1)).hasSize(1);
+            group.commitSync();
+            assertThatThrownBy(() -> create(admin, name + "n", 1)).hasCauseInstanceOf(InvalidTopicException.class);
+        }
+    }
 
-@Test
-void aShareGroupIsRefusedInSoManyWords() {
-Map<String, Object> settings = Map.of("bootstrap.servers", cluster.servers(), "group.id", "shared");
-try (var consumer = new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-consumer.subscribe(List.of("any"));
-assertThatThrownBy(() -> TestCluster.await("an error", () -> !consumer.poll(Duration.ofMillis(100)).isEmpty())).hasMessageContaining("share group");
-}
-}
+    @Test
+    void aShareGroupIsRefusedInSoManyWords() {
+        Map<String, Object> settings = Map.of("bootstrap.servers", cluster.servers(), "group.id", "shared");
+        try (var consumer = new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            consumer.subscribe(List.of("any"));
+            assertThatThrownBy(() -> TestCluster.await(
+                            "an error",
+                            () -> !consumer.poll(Duration.ofMillis(100)).isEmpty()))
+                    .hasMessageContaining("share group");
+        }
+    }
 
-@Test
+    @Test
     void aTopicCannotShrinkNorCanAHashedOneGrow() throws Exception {
         try (Admin admin = cluster.admin()) {
             create(admin, "fixed", 3);
@@ -255,14 +266,13 @@ assertThatThrownBy(() -> TestCluster.await("an error", () -> !consumer.poll(Dura
             deleteBefore(admin, dated, 2);
 
             assertThat(offset(admin, dated, OffsetSpec.maxTimestamp())).isEqualTo(3);
-            
         }
     }
 
     @Test
     void aNodeTellsItsSettings() throws Exception {
-try (Admin admin = cluster.admin()) {
-var node = new ConfigResource(ConfigResource.Type.BROKER, "1");
+        try (Admin admin = cluster.admin()) {
+            var node = new ConfigResource(ConfigResource.Type.BROKER, "1");
             var settings = requireNonNull(
                     admin.describeConfigs(List.of(node)).all().get().get(node));
             assertThat(settings.get("log.retention.ms").value()).isEqualTo("86400000");
@@ -314,10 +324,12 @@ var node = new ConfigResource(ConfigResource.Type.BROKER, "1");
     }
 
     private static void grow(Admin admin, String topic, int partitions) throws Exception {
-admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions))).all().get();
-}
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions)))
+                .all()
+                .get();
+    }
 
-private static long deleteBefore(Admin admin, TopicPartition partition, long offset) throws Exception {
+    private static long deleteBefore(Admin admin, TopicPartition partition, long offset) throws Exception {
         return requireNonNull(admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
                         .lowWatermarks()
                         .get(partition))

@@ -46,14 +46,14 @@ final class KafkaRequests {
 
     private final Mutator mutator;
     private final String table;
-private String topic;
+    private String topic;
     private final List<String> groups;
     private JoinGroupResponseData joined = new JoinGroupResponseData();
 
     KafkaRequests(Mutator mutator, String topic, List<String> groups) {
         this.mutator = mutator;
         this.table = topic;
-this.topic = topic;
+        this.topic = topic;
         this.groups = groups;
     }
 
@@ -73,7 +73,7 @@ this.topic = topic;
         ByteBuffer head = MessageUtil.toByteBufferAccessor(header, api.requestHeaderVersion(known))
                 .buffer();
         this.topic = api == ApiKeys.DELETE_TOPICS ? "made-up" : table; // The other tests need the table.
-Struct body = structOf(api.messageType.requestSchemas()[known], 0);
+        Struct body = structOf(api.messageType.requestSchemas()[known], 0);
         ByteBuffer whole = ByteBuffer.allocate(head.remaining() + body.sizeOf()).put(head);
         body.writeTo(whole);
         return whole.array();

@@ -1,14 +1,5 @@
 package braid.cli;
 
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import java.util.Collection;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
-import java.util.function.Function;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.KafkaFuture;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,22 +10,30 @@ import braid.model.Right.Level;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
@@ -129,24 +128,38 @@ final class KafkaSecurityTest extends SecuredFixture {
     }
 
     @Test
-void onlyAnAdminOfATopicChangesIt() throws Exception {
-String user = cluster.token("user", List.of(new Right(Level.WRITE, "owned"), new Right(Level.READ, "owned"), new Right(Level.ADMIN, "other"))).secret();
-var shorter = Map.<ConfigResource, Collection<AlterConfigOp>>of(new ConfigResource(ConfigResource.Type.TOPIC, "owned"), List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "1000"), AlterConfigOp.OpType.SET)));
-List<Function<Admin, KafkaFuture<Void>>> changes = List.of(
-admin -> admin.incrementalAlterConfigs(shorter).all(),
-admin -> admin.createPartitions(Map.of("owned", NewPartitions.increaseTo(2))).all(),
-admin -> admin.deleteRecords(Map.of(new TopicPartition("owned", 0), RecordsToDelete.beforeOffset(-1))).all(),
-admin -> admin.deleteTopics(List.of("owned")).all());
-try (var other = Admin.create(settings(user, Map.of())); var owner = Admin.create(settings(cluster.token(Level.ADMIN, "owned").secret(), Map.of()))) {
-owner.createTopics(List.of(new NewTopic("owned", 1, (short) 3))).all().get();
-for (var change : changes) {
-assertThatThrownBy(change.apply(other)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
-change.apply(owner).get();
-}
-}
-}
+    void onlyAnAdminOfATopicChangesIt() throws Exception {
+        String user = cluster.token(
+                        "user",
+                        List.of(
+                                new Right(Level.WRITE, "owned"),
+                                new Right(Level.READ, "owned"),
+                                new Right(Level.ADMIN, "other")))
+                .secret();
+        var shorter = Map.<ConfigResource, Collection<AlterConfigOp>>of(
+                new ConfigResource(ConfigResource.Type.TOPIC, "owned"),
+                List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "1000"), AlterConfigOp.OpType.SET)));
+        List<Function<Admin, KafkaFuture<Void>>> changes = List.of(
+                admin -> admin.incrementalAlterConfigs(shorter).all(),
+                admin -> admin.createPartitions(Map.of("owned", NewPartitions.increaseTo(2)))
+                        .all(),
+                admin -> admin.deleteRecords(Map.of(new TopicPartition("owned", 0), RecordsToDelete.beforeOffset(-1)))
+                        .all(),
+                admin -> admin.deleteTopics(List.of("owned")).all());
+        try (var other = Admin.create(settings(user, Map.of()));
+                var owner = Admin.create(
+                        settings(cluster.token(Level.ADMIN, "owned").secret(), Map.of()))) {
+            owner.createTopics(List.of(new NewTopic("owned", 1, (short) 3)))
+                    .all()
+                    .get();
+            for (var change : changes) {
+                assertThatThrownBy(change.apply(other)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+                change.apply(owner).get();
+            }
+        }
+    }
 
-/** Only decoding would show that the value is too large. */
+    /** Only decoding would show that the value is too large. */
     @Test
     void aBatchIsNotDecodedForATokenThatMayNotWrite() {
         Map<String, Object> settings = settings(

@@ -1,7 +1,7 @@
 package braid.server;
 
-import braid.catalog.DeletedRecords;
 import braid.catalog.Catalog;
+import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
@@ -55,7 +55,7 @@ public final class FrontendContext {
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile Set<Integer> compacted = Set.of();
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
-private volatile boolean hasGroupsInDoubt;
+    private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -194,12 +194,12 @@ private volatile boolean hasGroupsInDoubt;
     }
 
     /** Returns the offset below which a Kafka partition's records are deleted, as far as the node has heard. */
-public long deletedBelow(Feed feed, int partition) {
-DeletedRecords ofTable = deleted.get(feed.id());
-return ofTable == null ? 0 : ofTable.offsetIn(partition);
-}
+    public long deletedBelow(Feed feed, int partition) {
+        DeletedRecords ofTable = deleted.get(feed.id());
+        return ofTable == null ? 0 : ofTable.offsetIn(partition);
+    }
 
-/** Completes on the loop once the node's catalog has all that was decided before. */
+    /** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
     }
@@ -283,7 +283,7 @@ return ofTable == null ? 0 : ofTable.offsetIn(partition);
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
         compacted = Keeping.followCompacted(catalog);
-deleted = DeletedRecords.follow(catalog);
+        deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();

@@ -51,11 +51,11 @@ public final class Settings {
     public static final Setting<List<String>> HTTP_HOSTS = define("http.hosts", Values::hosts);
     public static final Setting<List<String>> HTTP_ORIGINS = define("http.origins", Values::origins);
     public static final FrontendSettings KAFKA = defineFrontend("kafka", 2);
-    
-/** Spares creating each topic. It is off since a misspelt name then gets an empty table in place of an error. Turn it on for programs that expect it. See journal/kafka-topics.md. */
-public static final Setting<Boolean> CREATE_TOPICS = define("cluster.create.topics", Values::flag);
 
-public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
+    /** Spares creating each topic. It is off since a misspelt name then gets an empty table in place of an error. Turn it on for programs that expect it. See journal/kafka-topics.md. */
+    public static final Setting<Boolean> CREATE_TOPICS = define("cluster.create.topics", Values::flag);
+
+    public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
     public static final Setting<Path> SECURITY = define("security", Values::path);
     public static final Setting<Boolean> INSECURE = define("insecure", Values::flag);
     public static final Setting<Duration> TICK = define("tuning.tick", Settings::tick);

@@ -19,11 +19,11 @@ final class CompactedLog {
     private final long historyMillis;
 
     /** The offset below which a client has asked to delete records, and that below which it has been told that they are. */
-private long deleting;
+    private long deleting;
 
-private long deleted;
+    private long deleted;
 
-/** No record is compacted within {@code historyMillis}. */
+    /** No record is compacted within {@code historyMillis}. */
     CompactedLog(CompactionRules rules, long historyMillis) {
         this.rules = rules;
         this.historyMillis = historyMillis;
@@ -34,13 +34,19 @@ private long deleted;
         entries.add(new Entry(key, value, 1_000L + entries.size(), nowMillis));
     }
 
-    void onDeleting(long below) { deleting = Math.max(deleting, below); }
+    void onDeleting(long below) {
+        deleting = Math.max(deleting, below);
+    }
 
-void onDeleted(long below) { deleted = Math.max(deleted, below); }
+    void onDeleted(long below) {
+        deleted = Math.max(deleted, below);
+    }
 
-long deleted() { return deleted; }
+    long deleted() {
+        return deleted;
+    }
 
-List<Entry> entries() {
+    List<Entry> entries() {
         return entries;
     }
 
@@ -48,7 +54,8 @@ List<Entry> entries() {
     List<Long> lasting() {
         long day = Duration.ofDays(1).toMillis();
         return lastOffsets.values().stream()
-                .filter(offset -> offset >= deleted && rules.valueMillis() >= day
+                .filter(offset -> offset >= deleted
+                        && rules.valueMillis() >= day
                         && (rules.tombstoneMillis() >= day || entries.get(offset).value != null))
                 .map(Long::valueOf)
                 .sorted()
@@ -57,7 +64,9 @@ List<Entry> entries() {
 
     /** Returns whether a consumer may be told that an offset has expired, or be started beyond it. */
     boolean mayHaveExpired(long offset, long nowMillis) {
-        return offset < deleting || (offset < entries.size() && nowMillis - entries.get((int) offset).sentAtMillis >= rules.valueMillis());
+        return offset < deleting
+                || (offset < entries.size()
+                        && nowMillis - entries.get((int) offset).sentAtMillis >= rules.valueMillis());
     }
 
     /** Returns whether a consumer may be led past a record in silence, given when it got the value that it has of each key. */

@@ -1,29 +1,29 @@
 package braid.simulation;
 
-import braid.protocol.TopicAdminProtocol.DeleteRecords;
-import braid.link.LinkProtocol.Done;
-import braid.protocol.TopicAdminProtocol.GrowTable;
-import java.util.function.IntUnaryOperator;
-import braid.protocol.TopicAdminProtocol.NewStart;
-import braid.link.Request;
-import java.util.function.Supplier;
 import static braid.model.CompactionRules.FOR_EVER;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 
 import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
 import braid.model.CompactionRules;
 import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
 import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.TopicAdminProtocol.DeleteRecords;
+import braid.protocol.TopicAdminProtocol.GrowTable;
+import braid.protocol.TopicAdminProtocol.NewStart;
 import braid.simulation.CompactedLog.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -46,7 +46,7 @@ final class CompactedTopic implements Readers {
     private static final int BURST = 20;
     private static final int BATCH_RECORDS = 8;
     private static final int MOST_CONSUMERS = 8;
-private static final int MOST_PARTITIONS = 12;
+    private static final int MOST_PARTITIONS = 12;
 
     final Feed feed;
     final List<CompactedLog> models = new ArrayList<>();
@@ -61,24 +61,31 @@ private static final int MOST_PARTITIONS = 12;
     private final int[] sent;
     private final long producer;
     private final Supplier<CompactedLog> newModel;
-private int changesUnderWay;
-private boolean settled;
+    private int changesUnderWay;
+    private boolean settled;
 
     /** Without rules the topic is not compacted, and its retention must outlast the run. */
-CompactedTopic(SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
+    CompactedTopic(SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
         this.cluster = cluster;
         this.random = cluster.random();
         this.client = new SimKafkaClient(cluster, cluster.newHost("compacted"));
-        this.saved = new int[MOST_PARTITIONS]; this.sent = new int[MOST_PARTITIONS];
+        this.saved = new int[MOST_PARTITIONS];
+        this.sent = new int[MOST_PARTITIONS];
         this.feed = cluster.world.await(cluster.operator
                 .admin()
-                .keeping(new TopicPolicy(retention, rules, List.of(new TopicPolicy.Setting("cleanup.policy", rules == null ? "delete" : "compact,delete"))))
+                .keeping(new TopicPolicy(
+                        retention,
+                        rules,
+                        List.of(new TopicPolicy.Setting(
+                                "cleanup.policy", rules == null ? "delete" : "compact,delete"))))
                 .createPinnedTable(NAME, partitions, Partitioner.ANY));
         this.producer =
                 cluster.world.await(cluster.operator.call(new NewProducer())).id();
         boolean limitsSize = retention.limitsSize() || cluster.plan.policy().retentionBytes() > 0;
-        this.newModel = () -> new CompactedLog(rules == null ? new CompactionRules(FOR_EVER, FOR_EVER) : rules, limitsSize ? 0 : retention.millis());
-addModels(partitions); }
+        this.newModel = () -> new CompactedLog(
+                rules == null ? new CompactionRules(FOR_EVER, FOR_EVER) : rules, limitsSize ? 0 : retention.millis());
+        addModels(partitions);
+    }
 
     static CompactedTopic random(SimCluster cluster, Consumer<String> log) {
         TableRetention retention =
@@ -105,36 +112,55 @@ addModels(partitions); }
     }
 
     /** Adds a partition, or deletes some of the saved records of each. */
-void change() {
-if (settled) { return; }
-int more = models.size() + 1;
-if (more <= MOST_PARTITIONS && random.nextInt(3) == 0) {
-untilDone(new GrowTable(NAME, feed.identity(), more, false), () -> addModels(more));
-} else {
-deleteBelow(partition -> random.nextInt(saved[partition] + 1));
-}
-}
+    void change() {
+        if (settled) {
+            return;
+        }
+        int more = models.size() + 1;
+        if (more <= MOST_PARTITIONS && random.nextInt(3) == 0) {
+            untilDone(new GrowTable(NAME, feed.identity(), more, false), () -> addModels(more));
+        } else {
+            deleteBelow(partition -> random.nextInt(saved[partition] + 1));
+        }
+    }
 
-void deleteAll() { deleteBelow(partition -> saved[partition]); }
+    void deleteAll() {
+        deleteBelow(partition -> saved[partition]);
+    }
 
-private void deleteBelow(IntUnaryOperator offsets) {
-List<NewStart> starts = IntStream.range(0, models.size()).mapToObj(partition -> new NewStart(partition, offsets.applyAsInt(partition))).toList();
-starts.forEach(start -> models.get(start.partition()).onDeleting(start.offset()));
-untilDone(new DeleteRecords(NAME, feed.identity(), starts), () -> starts.forEach(start -> models.get(start.partition()).onDeleted(start.offset())));
-}
+    private void deleteBelow(IntUnaryOperator offsets) {
+        List<NewStart> starts = IntStream.range(0, models.size())
+                .mapToObj(partition -> new NewStart(partition, offsets.applyAsInt(partition)))
+                .toList();
+        starts.forEach(start -> models.get(start.partition()).onDeleting(start.offset()));
+        untilDone(
+                new DeleteRecords(NAME, feed.identity(), starts),
+                () -> starts.forEach(start -> models.get(start.partition()).onDeleted(start.offset())));
+    }
 
-private void untilDone(Request<Done> change, Runnable afterwards) {
-changesUnderWay++;
-Futures.whenDone(cluster.operatorHost.loop(), cluster.operator.call(change), done -> { changesUnderWay--; afterwards.run(); }, refusal -> {
-check(refusal.isRetryable(), "A change of a topic was refused", change, refusal);
-changesUnderWay--;
-untilDone(change, afterwards);
-});
-}
+    private void untilDone(Request<Done> change, Runnable afterwards) {
+        changesUnderWay++;
+        Futures.whenDone(
+                cluster.operatorHost.loop(),
+                cluster.operator.call(change),
+                done -> {
+                    changesUnderWay--;
+                    afterwards.run();
+                },
+                refusal -> {
+                    check(refusal.isRetryable(), "A change of a topic was refused", change, refusal);
+                    changesUnderWay--;
+                    untilDone(change, afterwards);
+                });
+    }
 
-private void addModels(int partitions) { while (models.size() < partitions) { models.add(newModel.get()); } }
+    private void addModels(int partitions) {
+        while (models.size() < partitions) {
+            models.add(newModel.get());
+        }
+    }
 
-boolean isAllSaved() {
+    boolean isAllSaved() {
         return Arrays.equals(saved, sent);
     }
 
@@ -173,17 +199,23 @@ boolean isAllSaved() {
 
     @Override
     public boolean isCaughtUp() {
-        return changesUnderWay == 0 && isAllSaved() && consumers.stream().allMatch(consumer -> consumer.isAtEnd() || consumer.hasExpired());
+        return changesUnderWay == 0
+                && isAllSaved()
+                && consumers.stream().allMatch(consumer -> consumer.isAtEnd() || consumer.hasExpired());
     }
 
     /** Reads every partition anew. */
     void verify() {
         consumers.forEach(SimCompactedConsumer::stop);
         for (int partition = 0; partition < models.size(); partition++) {
-SimCompactedConsumer consumer = readAll(partition);
-long deleted = models.get(partition).deleted();
-check(consumer.read.stream().allMatch(offset -> offset >= deleted), "A deleted record was read", consumer, deleted);
-}
+            SimCompactedConsumer consumer = readAll(partition);
+            long deleted = models.get(partition).deleted();
+            check(
+                    consumer.read.stream().allMatch(offset -> offset >= deleted),
+                    "A deleted record was read",
+                    consumer,
+                    deleted);
+        }
     }
 
     /** Waits until nothing is left that the rules do not keep. */

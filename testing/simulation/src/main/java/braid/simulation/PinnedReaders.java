@@ -1,11 +1,11 @@
 package braid.simulation;
 
-import braid.model.Feed;
-import braid.protocol.TopicAdminProtocol.GrowTable;
-import braid.model.Partitioner;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 
+import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.model.Table;
+import braid.protocol.TopicAdminProtocol.GrowTable;
 import braid.simulation.check.AcknowledgedOffsets;
 import braid.testing.SimHost;
 import java.util.ArrayList;
@@ -19,15 +19,18 @@ final class PinnedReaders implements Readers {
     private final List<SimKafkaConsumer> consumers = new ArrayList<>();
 
     /** Makes a pinned table that has gained any partitions beyond its third. */
-static Table createTable(SimCluster cluster, String name, int partitions) {
-Feed first = cluster.world.await(cluster.operator.admin().createPinnedTable(name, Math.min(3, partitions), Partitioner.ANY));
-Table table = first.tables().get(0).grownTo(partitions);
-if (partitions > 3) { cluster.world.await(cluster.operator.call(new GrowTable(name, first.identity(), partitions, false))); }
-cluster.remember(first.withTable(table));
-return table;
-}
+    static Table createTable(SimCluster cluster, String name, int partitions) {
+        Feed first = cluster.world.await(
+                cluster.operator.admin().createPinnedTable(name, Math.min(3, partitions), Partitioner.ANY));
+        Table table = first.tables().get(0).grownTo(partitions);
+        if (partitions > 3) {
+            cluster.world.await(cluster.operator.call(new GrowTable(name, first.identity(), partitions, false)));
+        }
+        cluster.remember(first.withTable(table));
+        return table;
+    }
 
-PinnedReaders(SimCluster cluster, Table table) {
+    PinnedReaders(SimCluster cluster, Table table) {
         this.cluster = cluster;
         this.table = table;
     }

@@ -156,7 +156,7 @@ public final class Simulation {
         if (compacted != null) {
             others.add(compacted);
             scatter(20, stormMicros, compacted::writeSome);
-scatter(pick(0, 4), stormMicros, compacted::change);
+            scatter(pick(0, 4), stormMicros, compacted::change);
         }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));

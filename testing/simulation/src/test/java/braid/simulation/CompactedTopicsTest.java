@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.function.Supplier;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import braid.testing.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -131,22 +131,28 @@ final class CompactedTopicsTest extends Story {
     @ParameterizedTest
     @MethodSource("seeds")
     void consumersEndRightThroughALongStormWithMoves(long seed) {
-storm(seed, () -> CompactedTopic.random(cluster, line -> {}));
-topic.awaitCompaction();
-}
+        storm(seed, () -> CompactedTopic.random(cluster, line -> {}));
+        topic.awaitCompaction();
+    }
 
-@ParameterizedTest
-@MethodSource("seeds")
-void aPlainTopicLosesOnlyTheRecordsThatAreDeletedAndGivesUpTheirRoom(long seed) {
-storm(seed, () -> new CompactedTopic(cluster, cluster.pick(List.of(1, 4)), TableRetention.of(Duration.ofMinutes(16)), null));
-topic.verify();
-topic.deleteAll();
-await(topic::isCaughtUp);
-cluster.world.runFor(120_000_000); // So long a file of that retention stays open.
-await(() -> cluster.world.await(cluster.operator.admin().previewDropTable(CompactedTopic.NAME)).changes() == 0);
-}
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPlainTopicLosesOnlyTheRecordsThatAreDeletedAndGivesUpTheirRoom(long seed) {
+        storm(
+                seed,
+                () -> new CompactedTopic(
+                        cluster, cluster.pick(List.of(1, 4)), TableRetention.of(Duration.ofMinutes(16)), null));
+        topic.verify();
+        topic.deleteAll();
+        await(topic::isCaughtUp);
+        cluster.world.runFor(120_000_000); // So long a file of that retention stays open.
+        await(() -> cluster.world
+                        .await(cluster.operator.admin().previewDropTable(CompactedTopic.NAME))
+                        .changes()
+                == 0);
+    }
 
-private void storm(long seed, Supplier<CompactedTopic> maker) {
+    private void storm(long seed, Supplier<CompactedTopic> maker) {
         World storm = new World(seed);
         Tuning tuning = tuning(2_000, 3, storm.random().nextBoolean() ? 100 : 64 << 10, 20_000);
         cluster = new SimCluster(storm, new Plan(5, 3, keeping(Duration.ofSeconds(8)), tuning));
@@ -160,7 +166,7 @@ private void storm(long seed, Supplier<CompactedTopic> maker) {
                             topic::disturb,
                             i % 3 == 0 ? faults::strike : topic::disturb,
                             i % 8 == 4 ? topic::change : topic::writeSome,
-i % 8 == 0 ? moves::moveSome : () -> {}))
+                            i % 8 == 0 ? moves::moveSome : () -> {}))
                     .run();
             storm.runFor(storm.random().nextLong(600_000));
         }

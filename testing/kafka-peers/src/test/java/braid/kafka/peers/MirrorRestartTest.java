@@ -1,13 +1,13 @@
 package braid.kafka.peers;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.Program;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -39,8 +39,14 @@ class MirrorRestartTest extends Mirrors {
         expireEverything();
         nodes.kill(0);
         send(kafka, "orders", 1, 2000, 2001);
-try (Admin admin = adminOf(kafka)) { admin.createPartitions(Map.of("audit", NewPartitions.increaseTo(2))).all().get(); }
-try (var producer = producerOf(kafka)) { producer.send(new ProducerRecord<>("audit", 1, "added", "")).get(); }
+        try (Admin admin = adminOf(kafka)) {
+            admin.createPartitions(Map.of("audit", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+        }
+        try (var producer = producerOf(kafka)) {
+            producer.send(new ProducerRecord<>("audit", 1, "added", "")).get();
+        }
         mirror = startMirror(kafka, "kafka->braid", "offset.flush.interval.ms = 200");
         await("the next record", () -> isAllUp() && hasProgress("orders", 1, 500) && hasProgress("audit", 2, 0));
         stop(mirror);
@@ -50,7 +56,8 @@ try (var producer = producerOf(kafka)) { producer.send(new ProducerRecord<>("aud
                 .hasSize(4 * 7 + 1);
         assertThat(countIn("kafka.audit")).isEqualTo(2);
         assertThat(stateOf(kafkaServers(), "kafka.audit"))
-                .as("a topic with a longer retention than the cluster's").hasSize(2);
+                .as("a topic with a longer retention than the cluster's")
+                .hasSize(2);
 
         braid.await(braid.admin().createTable("documents", 1));
         braid.await(braid.writer().put("documents", "large", "x".repeat(1 << 20)));

@@ -1,9 +1,9 @@
 package braid.kafka.peers;
 
-import braid.model.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.Program;
+import braid.model.Feed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,9 +74,12 @@ class StreamsStateTest extends Peers {
                     .noneMatch(member -> member.assignment().topicPartitions().isEmpty());
         }
         try (var purged = consumerOf(kafkaServers(), repartitionTopic())) {
-await("the deletion of repartitioned records", () -> purged.beginningOffsets(purged.assignment()).values().stream().allMatch(start -> start > 0));
-}
-Map<String, Map<String, String>> results = new HashMap<>();
+            await(
+                    "the deletion of repartitioned records",
+                    () -> purged.beginningOffsets(purged.assignment()).values().stream()
+                            .allMatch(start -> start > 0));
+        }
+        Map<String, Map<String, String>> results = new HashMap<>();
         for (String topic : ShopApplication.RESULTS) {
             results.put(topic, stateOf(kafkaServers(), topic));
             assertThat(results.get(topic)).as(topic).isEqualTo(stateOf(kafka, topic));
@@ -114,10 +117,14 @@ Map<String, Map<String, String>> results = new HashMap<>();
     }
 
     private String repartitionTopic() {
-return braid.await(braid.admin().list()).stream().map(Feed::name).filter(name -> name.endsWith("-repartition")).findFirst().orElseThrow();
-}
+        return braid.await(braid.admin().list()).stream()
+                .map(Feed::name)
+                .filter(name -> name.endsWith("-repartition"))
+                .findFirst()
+                .orElseThrow();
+    }
 
-private void order(int round) {
+    private void order(int round) {
         for (String servers : clusters) {
             try (var producer = producerOf(servers)) {
                 for (int i = round * ORDERS_A_ROUND; i < (round + 1) * ORDERS_A_ROUND; i++) {

@@ -1,9 +1,9 @@
 package braid.kafka.peers;
 
-import braid.model.Feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Feed;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,11 +38,12 @@ class ToolsTest extends Peers {
         run(GROUPS, "--group billing --topic orders --reset-offsets --to-earliest --execute");
         assertThat(lag()).isEqualTo(3);
 
-run("TopicCommand", "--create --topic notes --partitions 1 --config cleanup.policy=compact");
-run("TopicCommand", "--alter --topic notes --partitions 2");
-assertThat(run("TopicCommand", "--describe --topic notes")).containsPattern("PartitionCount: 2.*cleanup.policy=compact");
-run("TopicCommand", "--delete --topic notes");
-assertThat(braid.await(braid.admin().list())).map(Feed::name).containsExactly("orders");
+        run("TopicCommand", "--create --topic notes --partitions 1 --config cleanup.policy=compact");
+        run("TopicCommand", "--alter --topic notes --partitions 2");
+        assertThat(run("TopicCommand", "--describe --topic notes"))
+                .containsPattern("PartitionCount: 2.*cleanup.policy=compact");
+        run("TopicCommand", "--delete --topic notes");
+        assertThat(braid.await(braid.admin().list())).map(Feed::name).containsExactly("orders");
     }
 
     private long lag() {
