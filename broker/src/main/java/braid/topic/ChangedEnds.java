@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.ShardRange;
 import braid.model.Stamps;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Answers {@link FindEnds} and {@link FindChangedTables} for one shard. For the first it halves the shard's streams, and passes over each half that has no news. */
+/** Answers {@link FindEnds} and {@link FindChangedTables} for one shard. For the first it halves the shard's Kafka partitions, and passes over each half that has no news. */
 final class ChangedEnds {
     private final Shards shards;
     private final SearchPacer steps;
@@ -140,8 +141,30 @@ final class ChangedEnds {
         TableStamps trims = ExpiryCheck.trimsOf(shard);
         long trimmed =
                 feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
-        return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))
-                .thenApply(changed -> new Ends(through, changed, trimmed, 0));
+        return searchAll().thenApply(changed -> new Ends(through, changed, trimmed, 0));
+    }
+
+    /** A pinned table may have gained partitions of which this node has not heard. */
+    private CompletableFuture<List<StreamEnd>> searchAll() {
+        if (!feed.isPinned()) {
+            return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1));
+        }
+        long[] own = feed.tables().get(0).partitionsIn(fromSlot, toSlot).bounds();
+        return own.length == 0
+                ? completedFuture(List.of())
+                : searchInTurn(PartitionIds.partition(own[0]), PartitionIds.partition(own[1] - 1));
+    }
+
+    /** In a first layout, each stream has the one range of its own number. */
+    private PartitionSet partitionsOf(int lowest, int highest) {
+        if (feed.isPinned()) {
+            return PartitionSet.range(PartitionIds.of(feed.id(), lowest), PartitionIds.of(feed.id(), highest + 1));
+        }
+        long from = Math.max(fromSlot, first.starts()[lowest]);
+        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
+        return PartitionSet.union(feed.tables().stream()
+                .map(table -> table.partitionsIn(from, to))
+                .toList());
     }
 
     private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
@@ -152,13 +175,8 @@ final class ChangedEnds {
                         : Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has left this node."));
     }
 
-    /** In a first layout, each stream has the one range of its own number. */
     private CompletableFuture<List<StreamEnd>> search(int lowest, int highest) {
-        long from = Math.max(fromSlot, first.starts()[lowest]);
-        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
-        PartitionSet partitions = PartitionSet.union(feed.tables().stream()
-                .map(table -> table.partitionsIn(from, to))
-                .toList());
+        PartitionSet partitions = partitionsOf(lowest, highest);
         if (!shard.logs().hasChangedAfter(partitions, after)) {
             return completedFuture(List.of());
         }
