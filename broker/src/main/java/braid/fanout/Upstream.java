@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.model.Stamps;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Lineage;
@@ -16,10 +17,14 @@ import java.util.List;
 
 /** The pages of a view, relayed from a replica of its home shard, which may be this very node. */
 final class Upstream extends IncomingSubscription implements PageSource {
+    /** Readers that are further behind share one merger among all relays, so that their history is read once. */
+    private static final long LIVE_MILLIS = 1_500;
+
     private final View view;
     private final Sink sink;
     private Position position;
     private Lineage lineage;
+    private boolean live;
     private int reportedReaders;
     private List<String> shortcut = List.of();
 
@@ -35,12 +40,19 @@ final class Upstream extends IncomingSubscription implements PageSource {
         this.position = after;
         this.lineage = lineage;
         this.sink = sink;
+        this.live = isRecent(after);
     }
 
     void onPage(Page page) {
         received(page.weight());
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
+        if (!live && isRecent(position)) {
+            live = true;
+            if (context().isMergedByRelays(view.stream())) {
+                chooseAgain();
+            }
+        }
         sink.onPage(page);
     }
 
@@ -77,7 +89,18 @@ final class Upstream extends IncomingSubscription implements PageSource {
 
     @Override
     protected int firstChoice(NodeContext context, List<Integer> replicas) {
-        return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
+        if (replicas.size() < 2 || !context.isMergedByRelays(view.stream())) {
+            return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
+        }
+        if (live) {
+            return context.catalog().isAvoided(context.self()) ? 0 : Math.max(0, replicas.indexOf(context.self()));
+        }
+        int follower = 1 + Math.floorMod(view.stream(), replicas.size() - 1);
+        return context.catalog().isAvoided(replicas.get(follower)) ? 0 : follower;
+    }
+
+    private boolean isRecent(Position point) {
+        return context().stampMillis() - Stamps.toMillis(point.stamp()) < LIVE_MILLIS;
     }
 
     @Override

@@ -104,6 +104,10 @@ public abstract class IncomingSubscription {
         }
     }
 
+    protected final NodeContext context() {
+        return incomingSubscriptions.context;
+    }
+
     protected final int id() {
         return id;
     }
@@ -142,7 +146,7 @@ public abstract class IncomingSubscription {
     }
 
     /** Goes back to the first choice, which nodes that have become slow or well again may have changed. */
-    final void chooseAgain() {
+    protected final void chooseAgain() {
         NodeContext context = incomingSubscriptions.context;
         List<Integer> replicas = context.catalog().replicasOf(shard);
         if (!replicas.isEmpty() && replicas.get(firstChoice(context, replicas) % replicas.size()) != node) {

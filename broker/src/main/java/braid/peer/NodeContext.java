@@ -57,6 +57,23 @@ public record NodeContext(
         return isWide(stream) ? 1 : 0;
     }
 
+    /**
+     * Returns whether each relay merges a stream from its own replica, as it does if one node leads all shards. Every change waits for
+     * that node's loop, and its followers are the relays anyway. With several leaders a relay holds few of its readers' shards, or leads too.
+     */
+    public boolean isMergedByRelays(int stream) {
+        return !isWide(stream) && hasLoneLeader();
+    }
+
+    private boolean hasLoneLeader() {
+        return catalog.shardMap().now().shards().stream()
+                        .flatMap(shard -> catalog.replicasOf(shard).stream().limit(1))
+                        .distinct()
+                        .limit(2)
+                        .count()
+                == 1;
+    }
+
     /** Returns how long busy senders batch. */
     public long tickMicros() {
         return rounds.tickMicros();

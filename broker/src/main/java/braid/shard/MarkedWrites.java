@@ -96,7 +96,7 @@ public final class MarkedWrites {
 
     private CompletableFuture<Block> encode(Batch batch) {
         int bytes = batch.changes().length();
-        BlockFormat format = leading.formats.next(shard.logs().watchedBounds(), bytes, 1);
+        BlockFormat format = leading.formats.next(shard.watches().cuts.all(), bytes, 1);
         ComputePool cores = leading.context.host().calculator();
         Supplier<Block> job = () -> BlockEncoder.encode(
                 List.of(batch), checked -> true, format, jobs -> cores.runAll(jobs, format.helpersFor(bytes)));

@@ -24,6 +24,8 @@ final class MergerSubscriptions {
     private static final int HEARTBEATS_A_STEP = 16;
     private static final long STEP_MICROS = 1_000_000L * HEARTBEATS_A_STEP / HEARTBEATS_A_SECOND;
 
+    final PieceCuts cuts;
+
     private final Shard shard;
     private final NodeContext context;
 
@@ -43,6 +45,7 @@ final class MergerSubscriptions {
     MergerSubscriptions(Shard shard, NodeContext context) {
         this.shard = shard;
         this.context = context;
+        this.cuts = new PieceCuts(shard.replica(), shard.logs()::watchedBounds, context.peers());
     }
 
     void add(MergerSubscription watch) {
@@ -107,6 +110,7 @@ final class MergerSubscriptions {
     /** Lets quiet watches learn how far the shard has come. Call it once a second. */
     void heartbeat() {
         onStatusChanged();
+        cuts.tellLeader();
         heartbeat(Math.min(HEARTBEATS_A_SECOND, open.size()));
     }
 

@@ -192,7 +192,7 @@ final class Proposer {
                 pendingTerm,
                 leading.tickStamp(),
                 leading.admission(shard),
-                leading.formats.next(shard.logs().watchedBounds(), bytes, writes.size()),
+                leading.formats.next(shard.watches().cuts.all(), bytes, writes.size()),
                 leading.context.host().calculator(),
                 shard.room().kib(),
                 shard.writerRoom().mostSessionsOf(shard));

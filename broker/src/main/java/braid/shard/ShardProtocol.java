@@ -90,6 +90,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(62)
     public record Raise(int shard, long stamp) implements Message {}
 
+    /** Tells a leader the partition ids at which the shares of a follower's mergers begin or end. */
+    @Tag(1620)
+    public record CutAt(int shard, long[] bounds) implements Message {}
+
     /** Asks for a stamp that no committed change is above. */
     @Tag(78)
     public record FindEnd(int shard) implements ToShard<Stamped> {}

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.shard.ShardProtocol.CutAt;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -363,6 +364,7 @@ public final class Shards {
         });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
+        dispatcher.on(CutAt.class, this::cutAt);
         serve(
                 Close.class,
                 (shard, close) -> shard.close(close.stamp()).thenApply(closed -> {
@@ -423,6 +425,13 @@ public final class Shards {
         Shard shard = byId.get(raise.shard());
         if (shard != null) {
             shard.raise(raise.stamp());
+        }
+    }
+
+    private void cutAt(Link link, CutAt request) {
+        Shard shard = byId.get(request.shard());
+        if (shard != null && shard.replica().members().all().contains(link.node())) {
+            shard.watches().cuts.onTold(link.node(), request.bounds());
         }
     }
 

@@ -9,4 +9,7 @@ public interface Network {
 
     /** Accepts connections for as long as the host runs; {@code acceptor} returns the listener for each. */
     void listen(String address, Function<Connection, Connection.Listener> acceptor) throws IOException;
+
+    /** Writes what has been sent on dialled connections now, and not after the present task, which may have long work left. */
+    default void hurry() {}
 }

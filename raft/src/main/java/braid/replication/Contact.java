@@ -30,6 +30,9 @@ final class Contact {
 
     private static final long LEISURE_BYTES = 256 << 10;
 
+    /** A message of this size is worth a sync of its own, and a commit then takes the quicker of two followers. */
+    private static final long WORTH_A_SYNC_BYTES = 32 << 10;
+
     /** Hears what becomes of the other node. */
     interface Listener {
         void onRestarted(int node, long incarnation);
@@ -269,7 +272,7 @@ final class Contact {
      */
     void sendAtLeisure(RaftMessage raftMessage, long now) {
         add(raftMessage);
-        if (now - leisureBegan >= LEISURE_MICROS || now - ledAt < LEISURE_MICROS || outboxBytes >= LEISURE_BYTES) {
+        if (now - leisureBegan >= LEISURE_MICROS || now - ledAt < LEISURE_MICROS || outboxBytes >= LEISURE_BYTES || bytesOf(raftMessage) >= WORTH_A_SYNC_BYTES) {
             leisureBegan = now;
             messageDue = true;
         }

@@ -2,6 +2,7 @@ package braid.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.host.Network;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.journal.Journal;
@@ -54,6 +55,7 @@ public final class Replicas {
     }
 
     private final Loop loop;
+    private final Network network;
     private final StateMachine.Factory factory;
     private final NodeProcesses processes = new NodeProcesses();
     private final Contacts contacts;
@@ -83,6 +85,7 @@ public final class Replicas {
             Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets)
             throws IOException {
         this.loop = host.loop();
+        this.network = host.network();
         spareCheckpoints = new SpareCheckpoints(host);
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
         memory = new LogMemory(host);
@@ -546,6 +549,7 @@ public final class Replicas {
         }
         contacts.flush(isDiskFull(), commits.wasSlowLately());
         commits.flush();
+        network.hurry(); // Other nodes need not wait while this one applies.
         applier.applyAll(all);
         all.forEach(HostedReplica::flushMachine);
         boolean hedged = contacts.isHolding() && awaitsCommit();

@@ -109,6 +109,11 @@ public final class FaultSwitch implements Network {
     }
 
     @Override
+    public void hurry() {
+        network.hurry();
+    }
+
+    @Override
     public void listen(String address, Function<Connection, Connection.Listener> acceptor) throws IOException {
         network.listen(address, connection -> {
             Wire wire = new Wire(null);

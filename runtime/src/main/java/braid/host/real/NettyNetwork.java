@@ -93,6 +93,11 @@ final class NettyNetwork implements Network {
         }
     }
 
+    @Override
+    public void hurry() {
+        FlushQueue.flushAll(awaited);
+    }
+
     /** Ends a turn with one write for each connection that was sent something. Many clients take several turns. */
     void flush() {
         socketThreads.forEach(thread -> thread.there.handOver());
