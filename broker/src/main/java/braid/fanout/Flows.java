@@ -50,6 +50,10 @@ final class Flows {
 
     final PageDispatcher dispatcher;
     final Shortcuts shortcuts;
+
+    /** The subscribers that are not other relays. */
+    final Crowd clients;
+
     final LossJudge judge;
     final OpeningPacer openings;
 
@@ -74,7 +78,8 @@ final class Flows {
     private boolean placingSoon;
     private Loop.@Nullable Timer crowdTimer;
 
-    Flows(NodeContext context, OpeningPacer openings, Sources sources) {
+    Flows(NodeContext context, Crowd clients, OpeningPacer openings, Sources sources) {
+        this.clients = clients;
         this.openings = openings;
         this.context = context;
         this.sources = sources;

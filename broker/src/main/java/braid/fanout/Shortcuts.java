@@ -17,22 +17,20 @@ import java.util.stream.Stream;
  */
 final class Shortcuts {
     private final NodeContext context;
-    private long readers;
-    private boolean open = true;
+    private final Crowd readers;
 
     Shortcuts(NodeContext context) {
         this.context = context;
+        this.readers = new Crowd(context.config().tuning().readersAtAMerger());
     }
 
-    /** Counts readers who have come or gone, at any relay or here. One that moves counts twice for a moment, hence the slack. */
+    /** Counts readers who have come or gone, at any relay or here. */
     void add(int more) {
-        readers += more;
-        int most = context.config().tuning().readersAtAMerger();
-        open = readers <= (open ? most + most / 4 : most);
+        readers.add(more);
     }
 
     boolean isOpen() {
-        return open;
+        return !readers.isLarge();
     }
 
     /** Returns this node, and then the replicas that would merge a view in its place. Those hear of its loss soonest. */

@@ -75,6 +75,7 @@ final class Subscriber extends OutgoingSubscription {
     /** Starts delivery, once the request has been checked. */
     void admit() {
         admitted = true;
+        flows.clients.add(topic.relayed() && isOpen() ? 1 : 0);
         pump();
     }
 
@@ -163,6 +164,7 @@ final class Subscriber extends OutgoingSubscription {
 
     @Override
     protected void onClosed() {
+        flows.clients.add(topic.relayed() && admitted ? -1 : 0);
         onAudience(0);
         moveTo(null);
         flows.forget(this);

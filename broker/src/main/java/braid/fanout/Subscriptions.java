@@ -47,12 +47,15 @@ public final class Subscriptions {
         this.context = context;
         this.outgoingSubscriptions = outgoingSubscriptions;
         this.incomingSubscriptions = incomingSubscriptions;
+        Crowd clients = new Crowd(context.config().tuning().readersAtAMerger());
         this.flows = new Flows(
                 context,
+                clients,
                 mergers.openings(),
                 (feed, topic, after, sink) -> topic.relayed() && !topic.isSnapshot()
                         ? new Upstream(
                                 incomingSubscriptions,
+                                clients,
                                 context.mergerShard(topic.view(), feed),
                                 topic.view(),
                                 after,

@@ -20,16 +20,21 @@ final class Upstream extends IncomingSubscription implements PageSource {
     /** Readers that are further behind share one merger among all relays, so that their history is read once. */
     private static final long LIVE_MILLIS = 1_500;
 
+    private final Crowd clients;
     private final View view;
     private final Sink sink;
     private Position position;
     private Lineage lineage;
-    private boolean live;
+
+    /** Whether it has caught up, on a relay that serves a crowd. */
+    private boolean worthOwnMerger;
+
     private int reportedReaders;
     private List<String> shortcut = List.of();
 
     Upstream(
             IncomingSubscriptions incomingSubscriptions,
+            Crowd clients,
             int home,
             View view,
             Position after,
@@ -40,16 +45,17 @@ final class Upstream extends IncomingSubscription implements PageSource {
         this.position = after;
         this.lineage = lineage;
         this.sink = sink;
-        this.live = isRecent(after);
+        this.clients = clients;
+        this.worthOwnMerger = isWorthOwnMerger();
     }
 
     void onPage(Page page) {
         received(page.weight());
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
-        if (!live && isRecent(position)) {
-            live = true;
-            if (context().isMergedByRelays(view.stream())) {
+        if (worthOwnMerger != isWorthOwnMerger()) {
+            worthOwnMerger = !worthOwnMerger;
+            if (context().relaysMayMerge(view.stream())) {
                 chooseAgain();
             }
         }
@@ -89,18 +95,16 @@ final class Upstream extends IncomingSubscription implements PageSource {
 
     @Override
     protected int firstChoice(NodeContext context, List<Integer> replicas) {
-        if (replicas.size() < 2 || !context.isMergedByRelays(view.stream())) {
-            return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
+        if (worthOwnMerger && context.relaysMayMerge(view.stream()) && !context.catalog().isAvoided(context.self())) {
+            return Math.max(0, replicas.indexOf(context.self()));
         }
-        if (live) {
-            return context.catalog().isAvoided(context.self()) ? 0 : Math.max(0, replicas.indexOf(context.self()));
-        }
-        int follower = 1 + Math.floorMod(view.stream(), replicas.size() - 1);
-        return context.catalog().isAvoided(replicas.get(follower)) ? 0 : follower;
+        return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
     }
 
-    private boolean isRecent(Position point) {
-        return context().stampMillis() - Stamps.toMillis(point.stamp()) < LIVE_MILLIS;
+    /** A stream that has once caught up stays so, since a quiet one falls behind the clock. */
+    private boolean isWorthOwnMerger() {
+        return clients.isLarge()
+                && (worthOwnMerger || context().stampMillis() - Stamps.toMillis(position.stamp()) < LIVE_MILLIS);
     }
 
     @Override

@@ -58,10 +58,10 @@ public record NodeContext(
     }
 
     /**
-     * Returns whether each relay merges a stream from its own replica, as it does if one node leads all shards. Every change waits for
+     * Returns whether a busy relay should merge a stream from its own replica, as it should if one node leads all shards. Every change waits for
      * that node's loop, and its followers are the relays anyway. With several leaders a relay holds few of its readers' shards, or leads too.
      */
-    public boolean isMergedByRelays(int stream) {
+    public boolean relaysMayMerge(int stream) {
         return !isWide(stream) && hasLoneLeader();
     }
 

@@ -5,64 +5,106 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Which of three nodes merges a stream. */
+/** Which of three nodes merges a stream, if one of them leads all shards. */
 class ServingFollowersTest extends Story {
-    @Test
-    void aLiveReadersFollowerMergesFromItsOwnReplica() {
-        start(3, 1, 20, 1);
-        SimReader reader = team().fromLatest().open();
-        pass(1);
+    private static final String MERGED = "merged_changes_total";
 
-        save(keyIn(0));
+    @BeforeEach
+    void startOneLog() {
+        start(3, 1, 20, 4);
+    }
+
+    @Test
+    void theLeaderMergesForAFewReaders() {
+        SimReader reader = team().fromLatest().open();
+        writeFor(3);
         awaitCaughtUp(reader);
 
-        assertThat(leaderOf(0).counter("merged_changes_total")).isZero();
-        assertThat(sum(node -> node.counter("merged_changes_total"))).isEqualTo(1);
+        assertThat(leaderOf(0).counter(MERGED)).isPositive().isEqualTo(sum(node -> node.counter(MERGED)));
+    }
+
+    @Test
+    void theFollowersMergeForACrowdAndTheLeaderSendsItNothing() {
+        SimReader[] crowd = openCrowd();
+        long mergedBefore = leaderOf(0).counter(MERGED);
+
+        save(200, i -> "key" + i);
+        awaitCaughtUp(crowd);
+
+        assertThat(leaderOf(0).counter(MERGED)).isEqualTo(mergedBefore);
+        assertThat(leaderOf(0).counter("delivered_changes_total")).isZero();
+    }
+
+    @Test
+    void theLeaderMergesAgainOnceTheCrowdHasGone() {
+        SimReader[] crowd = openCrowd();
+        Stream.of(crowd).skip(1).forEach(SimReader::close);
+        writeFor(3);
+        long mergedBefore = leaderOf(0).counter(MERGED);
+
+        save(200, i -> "key" + i);
+        awaitCaughtUp(crowd[0]);
+
+        assertThat(leaderOf(0).counter(MERGED)).isEqualTo(mergedBefore + 200);
     }
 
     @Test
     void theLeaderCutsItsBlocksWhereTheFollowersStreamsEnd() {
-        start(3, 1, 20, 4);
-        SimReader reader = team().fromLatest().open();
-        pass(3);
+        SimReader[] crowd = openCrowd();
+        var logs = SimCluster.shardOn(leaderOf(0), 0).logs();
+        Position before = Position.endOf(logs.lastStamp());
 
         save(200, i -> "key" + i);
-        awaitCaughtUp(reader);
+        awaitCaughtUp(crowd);
 
-        var logs = SimCluster.shardOn(leaderOf(0), 0).logs();
         assertThat(logs.watchedBounds()).isEmpty();
-        assertThat(world.await(logs.read(PartitionSet.ALL, Position.START, logs.lastStamp(), 1 << 20))
+        assertThat(world.await(logs.read(PartitionSet.ALL, before, logs.lastStamp(), 1 << 20))
                         .pieces())
                 .hasSizeGreaterThanOrEqualTo(4)
                 .allMatch(piece ->
                         streamOf(piece.partition()) == streamOf(piece.end().partition()));
     }
 
-    private static long streamOf(long partition) {
-        return (partition - PartitionIds.of(PartitionIds.table(partition), 0)) / 5;
+    @Test
+    void aCrowdGoesOnWhenAFollowerIsCutFromTheLeader() {
+        SimReader[] crowd = openCrowd();
+        network.cut(leaderOf(0).name(), followerOf(0).name());
+        network.cut(followerOf(0).name(), leaderOf(0).name());
+
+        writeFor(3);
+
+        awaitCaughtUp(crowd);
     }
 
     @Test
-    void aLateReaderGetsHistoryFromTheSharedMergerAndThenMovesToItsFollowers() {
-        start(3, 1, 20, 1);
-        save(keyIn(0));
-        pass(5);
-        SimNode shared = followerOf(0);
-        SimReader reader = team().via(node(3 - shared.id() - leaderOf(0).id())).open();
-        awaitCaughtUp(reader);
-        pass(1);
-        assertThat(shared.counter("merged_changes_total")).isEqualTo(1);
+    void aCrowdGoesOnWhenTheLeaderIsLost() {
+        SimReader[] crowd = openCrowd();
+        network.isolate(leaderOf(0).name());
 
-        for (int i = 0; i < 10; i++) {
-            save(keyIn(0));
+        writeFor(3);
+
+        awaitCaughtUp(crowd);
+    }
+
+    private SimReader[] openCrowd() {
+        SimReader[] crowd = Stream.generate(() -> team().open()).limit(70).toArray(SimReader[]::new);
+        writeFor(3);
+        awaitCaughtUp(crowd);
+        return crowd;
+    }
+
+    private void writeFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            save(40, i -> "key" + i);
             pass(1);
         }
-        awaitCaughtUp(reader);
+    }
 
-        // The first new change shows the relay that it has caught up.
-        assertThat(shared.counter("merged_changes_total")).isEqualTo(2);
-        assertThat(sum(node -> node.counter("merged_changes_total"))).isEqualTo(11);
+    private static long streamOf(long partition) {
+        return (partition - PartitionIds.of(PartitionIds.table(partition), 0)) / 5;
     }
 }
