@@ -163,6 +163,22 @@ public record NodeConfig(
             return Math.min(2 * readersTogether, DEFAULT.readersTogether);
         }
 
+        public Tuning withReadersTogether(int readers) {
+            return new Tuning(
+                    tickMicros,
+                    windowBytes,
+                    windowsPerFile,
+                    pageBytes,
+                    ringBytes,
+                    historyBytesPerSecond,
+                    readers,
+                    headStartMicros,
+                    catalogBytesBeforePruning,
+                    keptFromBytesPerSecond,
+                    fanOut,
+                    moves);
+        }
+
         public Tuning withFanOut(int most) {
             return new Tuning(
                     tickMicros,

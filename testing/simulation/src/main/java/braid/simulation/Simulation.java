@@ -324,6 +324,10 @@ public final class Simulation {
             boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
             tuning = tuning.withMoves(new Moves(true, retires ? STAY_MICROS : Moves.ON.endedStayMicros(), balancing));
         }
+        if (balancing != null && !large) {
+            // The balancer often leaves one leader. Three readers then count as a crowd, for which its followers merge.
+            tuning = tuning.withReadersTogether(1);
+        }
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 
