@@ -1,11 +1,11 @@
 package braid.fanout;
 
-import braid.model.Stamps;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
@@ -95,7 +95,9 @@ final class Upstream extends IncomingSubscription implements PageSource {
 
     @Override
     protected int firstChoice(NodeContext context, List<Integer> replicas) {
-        if (worthOwnMerger && context.relaysMayMerge(view.stream()) && !context.catalog().isAvoided(context.self())) {
+        if (worthOwnMerger
+                && context.relaysMayMerge(view.stream())
+                && !context.catalog().isAvoided(context.self())) {
             return Math.max(0, replicas.indexOf(context.self()));
         }
         return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.

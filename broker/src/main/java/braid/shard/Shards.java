@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.shard.ShardProtocol.CutAt;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -29,6 +28,7 @@ import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
+import braid.shard.ShardProtocol.CutAt;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.JudgeNumber;

@@ -2,9 +2,9 @@ package braid.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.host.Network;
 import braid.host.Host;
 import braid.host.Loop;
+import braid.host.Network;
 import braid.journal.Journal;
 import braid.journal.KeptSegments;
 import braid.model.BraidException;
