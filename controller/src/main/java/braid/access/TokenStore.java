@@ -10,6 +10,7 @@ import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
@@ -39,7 +40,7 @@ final class TokenStore {
     private static final Kind<DeclareFirstToken> FIRST = new Kind<>("first-token/", DeclareFirstToken.class);
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}");
-    private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1,128}\\*?");
+    private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1," + Limits.NAME_CHARS + "}\\*?");
     static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
     private static final int MAX_RIGHTS = 256;
     private static final int MAX_BYTES = 512 << 10;
