@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import braid.protocol.AdminProtocol.NodeWork;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
@@ -116,6 +117,13 @@ public final class Census {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    public @Nullable NodeWork workOf(int node) {
+        Report report = reports.get(node);
+        return report == null
+                ? null
+                : new NodeWork(report.usage().cpuPercent(), report.usage().writtenBytes(), report.usage().sentBytes());
     }
 
     public Losses lossesOf(int node) {

@@ -52,6 +52,8 @@ public final class Surveyor {
                 context.host(),
                 shards::writtenBytesPerSecond,
                 () -> context.counters().valueOf("delivered_bytes_total"));
+        context.counters().add("cpu_percent", () -> usage.read().cpuPercent());
+        context.counters().add("written_bytes_per_second", shards::writtenBytesPerSecond);
         context.dispatcher()
                 .serve(
                         Survey.class,

@@ -143,7 +143,9 @@ final class Probe {
                 false,
                 false,
                 false,
-                List.of());
+                List.of(),
+(int) context.counters().valueOf("cpu_percent"),
+shards.writtenBytesPerSecond());
     }
 
     private Seen health(long free, ValueTroubles valueTroubles) {
@@ -181,7 +183,9 @@ final class Probe {
                         .rollbackSigns()
                         .isUnexplained(catalog.recoveries().size()),
                 context.counters().waitingProducers().anyLately(),
-                valueTroubles.all());
+                valueTroubles.all(),
+(int) context.counters().valueOf("cpu_percent"),
+shards.writtenBytesPerSecond());
     }
 
     private boolean isCalm() {

@@ -49,7 +49,9 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             boolean droppedProducers,
             boolean rolledBack,
             boolean waitingProducers,
-            List<ValueTrouble> valueTroubles)
+            List<ValueTrouble> valueTroubles,
+int cpuPercent,
+long writtenBytesPerSecond)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */

@@ -222,9 +222,7 @@ final class Reporter {
                 (int) cluster.shards().stream()
                         .filter(shard -> shard.shard() >= 0 && shard.open())
                         .count(),
-                (int) cluster.moves().stream()
-                        .filter(move -> move.doneAtMs() == 0)
-                        .count());
+                cluster.moves());
     }
 
     private static @Nullable List<GroupLag> lagsOf(Optional<List<MeasuredGroup>> measured) {

@@ -205,7 +205,8 @@ public final class Assessment {
                 neededBy.getOrDefault(node, current ? List.of() : List.of(Catalog.SHARD)),
                 catalog.ignoredIn(card),
                 census.isDiskHung(node) && !census.isDiskFull(node),
-                census.versionOf(node));
+                census.versionOf(node),
+ census.workOf(node));
     }
 
     private ShardStatus assess(Holding holding) {

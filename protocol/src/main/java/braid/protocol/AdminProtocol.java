@@ -190,6 +190,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param neededBy the shards that would lose their majority if it stopped now. Without the catalog that is unknown, so it is never empty then.
      * @param ignoredSettings the lines of its file that ask for something else than the cluster's settings
      * @param version the newest cluster version that its release speaks, or 0 if it is down
+     * @param load null if it is down
      */
     public record NodeStatus(
             int id,
@@ -206,7 +207,17 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<Integer> neededBy,
             List<String> ignoredSettings,
             boolean diskHung,
-            int version) {}
+            int version,
+            @Nullable NodeWork load) {}
+
+    /**
+     * What a node has done in the last two seconds.
+     *
+     * @param cpuPercent of all its cores
+     * @param writtenBytesPerSecond to all its replicas
+     * @param sentBytesPerSecond to readers
+     */
+    public record NodeWork(int cpuPercent, long writtenBytesPerSecond, long sentBytesPerSecond) {}
 
     /**
      * One shard.

@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.link.Request;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -61,7 +62,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             boolean available,
             @Nullable List<GroupLag> groups,
             int shardsOpen,
-            int movesUnderWay)
+            List<MoveStatus> moves)
             implements Message {}
 
     /**
@@ -118,7 +119,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             implements Message {}
 
     /** A node that answered. Its rate is that of the shards that it leads. */
-    public record NodeLoad(int node, long rate, long freeBytes) {}
+    public record NodeLoad(int node, long rate, long freeBytes, int cpuPercent, long writtenBytesPerSecond) {}
 
     /** A table's busy cells, in rising order, and their rates. */
     public record TableMap(

@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.MonitorProtocol.FeedRates;
 import braid.protocol.MonitorProtocol.GroupLag;
@@ -20,7 +21,8 @@ public record OverviewView(
         List<TableMap> tables,
         List<FeedRates> feeds,
         @Nullable List<Group> groups,
-        List<FindingView> findings) {
+        List<FindingView> findings,
+ List<MoveStatus> moves) {
 
     public record Node(
             int id,
@@ -32,7 +34,9 @@ public record OverviewView(
             int replicas,
             int leads,
             @Nullable Long rate,
-            @Nullable Long freeBytes) {
+            @Nullable Long freeBytes,
+@Nullable Integer cpuPercent,
+@Nullable Long writtenBytesPerSecond) {
 
         static Node of(NodeStatus node, @Nullable NodeLoad load) {
             return new Node(
@@ -45,7 +49,9 @@ public record OverviewView(
                     node.replicas(),
                     node.leads(),
                     load == null ? null : load.rate(),
-                    load == null || load.freeBytes() < 0 ? null : load.freeBytes());
+                    load == null || load.freeBytes() < 0 ? null : load.freeBytes(),
+load == null ? null : load.cpuPercent(),
+load == null ? null : load.writtenBytesPerSecond());
         }
     }
 
@@ -79,7 +85,7 @@ public record OverviewView(
         return new OverviewView(
                 Long.toHexString(overview.status().cluster()),
                 overview.status().shards().stream()
-                        .filter(shard -> shard.shard() >= 0)
+                        .filter(shard -> shard.shard() >= 0 && shard.open())
                         .count(),
                 overview.status().nodes().stream()
                         .map(node -> Node.of(node, loads.get(node.id())))
@@ -88,6 +94,7 @@ public record OverviewView(
                 overview.tables(),
                 overview.feeds(),
                 groups == null ? null : groups.stream().map(Group::of).toList(),
-                overview.findings().stream().map(FindingView::of).toList());
+                overview.findings().stream().map(FindingView::of).toList(),
+overview.status().moves());
     }
 }

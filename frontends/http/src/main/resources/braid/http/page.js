@@ -151,17 +151,27 @@ function showNodes({nodes}) {
       node.address,
       node.zone && `zone ${node.zone}`,
       `leads ${node.leads} of ${node.replicas}`,
+      node.cpu_percent !== null && `${node.cpu_percent}% CPU`,
+      node.written_bytes_per_second !== null && `${(node.written_bytes_per_second / 2 ** 20).toFixed(1)} MiB/s written`,
       node.free_bytes !== null && `${(node.free_bytes / 2 ** 30).toFixed(1)} GiB free`,
     ].filter(Boolean).join(" · ");
     return element("li", {className: tone, title: details}, element("b", {}, node.id), element("span", {}, state), small(details));
   }));
 }
 
+function showMoves({moves}) {
+  const rowOf = ({from, to, reason, done_at_ms: at}) => element("tr", {className: at ? "good" : "note"},
+    ...[at ? new Date(at).toLocaleTimeString() : "under way", from.join(", "), to.join(", "), reason].map((text) => element("td", {}, text)));
+  const headings = ["When", "From shards", "To shards", "Why"].map((text) => element("th", {}, text));
+  byId("moves").parentElement.hidden = moves.length === 0;
+  byId("moves").replaceChildren(element("table", {}, element("tr", {}, ...headings), ...moves.map(rowOf)));
+}
+
 function show(overview) {
   main.hidden = false;
   main.className = "";
   byId("cluster").textContent = `cluster ${overview.cluster} · ${count(overview.shards, "shard")}`;
-  for (const part of [showFindings, showTotals, showMaps, showFeeds, showGroups, showNodes]) part(overview);
+  for (const part of [showFindings, showTotals, showMaps, showFeeds, showGroups, showNodes, showMoves]) part(overview);
 }
 
 /** Resolves once a token has been typed. It is kept for this tab alone. */

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.protocol.AdminProtocol.NodeWork;
 import static java.util.stream.Collectors.joining;
 
 import braid.client.BraidClient;
@@ -74,7 +75,7 @@ final class StatusCommand extends ClientCommand {
         text.append("Version: ").append(status.version()).append('\n');
         text.append('\n')
                 .append(Output.table(
-                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "VERSION", "REPLICAS", "LEADS", "SAFE TO STOP"),
+                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "VERSION", "REPLICAS", "LEADS", "CPU", "WRITTEN", "SENT", "SAFE TO STOP"),
                         status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
         status.moves().forEach(move -> text.append(ShardCommand.describe(move)).append('\n'));
@@ -93,8 +94,13 @@ final class StatusCommand extends ClientCommand {
                 .collect(joining("; "));
     }
 
+    private static String rate(long bytesPerSecond) {
+        return "%.1f MiB/s".formatted(bytesPerSecond / (double) (1 << 20));
+    }
+
     private static List<?> row(NodeStatus node) {
         String state = node.up() ? "up" : node.lost() ? "lost" : "down";
+        NodeWork load = node.load();
         String drain = !node.draining() ? "" : node.replicas() > 0 ? ", draining" : ", drained";
         return List.of(
                 node.id(),
@@ -104,6 +110,9 @@ final class StatusCommand extends ClientCommand {
                 node.up() ? node.version() : "-",
                 node.replicas(),
                 node.leads(),
+                load == null ? "-" : load.cpuPercent() + "%",
+                load == null ? "-" : rate(load.writtenBytesPerSecond()),
+                load == null ? "-" : rate(load.sentBytesPerSecond()),
                 !node.up() ? "-" : node.neededBy().isEmpty() ? "yes" : "no: " + Words.shards(node.neededBy()));
     }
 }

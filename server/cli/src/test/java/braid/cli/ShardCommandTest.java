@@ -1,5 +1,9 @@
 package braid.cli;
 
+import java.nio.charset.StandardCharsets;
+import java.net.URI;
+import java.io.InputStream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.ClusterPlan;
@@ -12,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ShardCommandTest {
     @Test
-    void anOperatorSplitsMergesAndMovesShards(@TempDir Path folder) {
+    void anOperatorSplitsMergesAndMovesShards(@TempDir Path folder) throws IOException {
         ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("cluster.moves", "true", "cluster.shards", "12"));
         try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
             Shell shell = new Shell(cluster.servers());
@@ -33,7 +37,11 @@ class ShardCommandTest {
             assertThat(shell.run("put", "orders", "key", "after").succeeded()).contains("sequence 3");
 
             assertThat(shell.run("cluster", "status").succeeded())
-                    .contains("moved shard 0 to shards 12-13: an operator's split");
+                    .contains("moved shard 0 to shards 12-13: an operator's split")
+                    .containsPattern("up .* \\d+% +[.\\d]+ MiB/s");
+            assertThat(get(cluster, "/metrics"))
+                    .contains("braid_cluster_move_timestamp_seconds{from=\"0\",reason=\"an operator's split\",to=\"12-13\"}");
+            assertThat(get(cluster, "/v1/overview")).contains("an operator's split", "cpu_percent");
             assertThat(shell.run("feed", "show", "orders").succeeded()).containsPattern("0 +1 +15 +orders");
             assertThat(shell.run("doctor").succeeded()).contains("16 shards");
             assertThat(shell.run("tail", "orders", "--from", "earliest", "--until-now")
@@ -46,6 +54,12 @@ class ShardCommandTest {
     void movesAreOffByDefault(@TempDir Path folder) {
         try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
             new Shell(cluster.servers()).run("shard", "split", "0").failedWith(ErrorCode.CONFLICT, "cluster.moves");
+        }
+    }
+
+    private static String get(LocalCluster cluster, String path) throws IOException {
+        try (InputStream body = URI.create("http://" + cluster.httpAddress(0) + path).toURL().openStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 }
