@@ -71,7 +71,6 @@ class BalancingTest extends Story {
             writer.write(orders, cluster.pick(keys), value);
             world.runFor(10_000);
         }
-        assertThat(status().nodes()).allSatisfy(node -> assertThat(node.load().writtenBytesPerSecond()).isBetween(150_000L, 400_000L));
         await(writer::isDone);
 
         assertThat(keys.stream()
@@ -84,6 +83,12 @@ class BalancingTest extends Story {
                 .map(MoveStatus::reason)
                 .filteredOn(reason -> !reason.equals(FIRST_MOVE))
                 .containsExactly("a shard had 3.0 times its share of the writes");
+
+        for (int i = 0; i < 400; i++) {
+            writer.write(orders, cluster.pick(keys), value);
+            world.runFor(10_000);
+        }
+        assertThat(status().nodes()).allSatisfy(node -> assertThat(node.load().writtenBytesPerSecond()).isBetween(150_000L, 400_000L));
     }
 
     @Test
