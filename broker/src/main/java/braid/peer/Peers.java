@@ -33,6 +33,7 @@ public final class Peers {
     /** Time for a narrow leader's other link to jam too, and for its followers to elect another. */
     private static final long AFTER_A_JAM_MICROS = 300_000;
 
+    private static final long JAMS_TOGETHER_MICROS = 700_000;
     private static final long UNUSED_MICROS = 20_000_000;
 
     private final Loop loop;
@@ -41,12 +42,13 @@ public final class Peers {
     private final int self;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final List<IntConsumer> lostListeners = new ArrayList<>();
-    private IntConsumer jamListener = node -> {};
+    private Runnable jamListener = () -> {};
 
     /** Disuse is counted in sweeps, since nobody can use a link while the process is paused. */
     private long sweptAt = Long.MIN_VALUE;
 
     private long sweptBeforeLastAt = Long.MIN_VALUE;
+    private long lastJamAt = Long.MIN_VALUE / 2;
 
     private static final class Peer {
         @Nullable
@@ -56,6 +58,7 @@ public final class Peers {
         boolean turnedAway;
         long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
+        long jammedAt = Long.MIN_VALUE / 2;
         long usedAt;
         long silentSince;
 
@@ -163,8 +166,17 @@ public final class Peers {
     }
 
     /** Says who hears that the link to a node has jammed. */
-    public void onJam(IntConsumer listener) {
+    public void onJam(Runnable listener) {
         jamListener = listener;
+    }
+
+    /** Returns the nodes whose links have just jammed, if there are several. Those links have this end in common. */
+    public List<Integer> jammedTogether() {
+        if (loop.nowMicros() - lastJamAt > JAMS_TOGETHER_MICROS) {
+            return List.of();
+        }
+        List<Integer> nodes = nodesWhere(peer -> lastJamAt - peer.jammedAt <= JAMS_TOGETHER_MICROS);
+        return nodes.size() > 1 ? nodes : List.of();
     }
 
     /** The word that this node has left a jammed link would wait in its queue. The end of the other node's own link says it at once. */
@@ -172,8 +184,11 @@ public final class Peers {
         for (int node : nodesWhere(peer -> peer.link == jammed)) {
             LOG.warn("The link to node {} has jammed", node);
             links.closeAllWith(node);
-            requireNonNull(peers.get(node)).redialAt = loop.nowMicros() + AFTER_A_JAM_MICROS;
-            jamListener.accept(node);
+            lastJamAt = loop.nowMicros();
+            Peer peer = requireNonNull(peers.get(node));
+            peer.jammedAt = lastJamAt;
+            peer.redialAt = lastJamAt + AFTER_A_JAM_MICROS;
+            jamListener.run();
         }
     }
 

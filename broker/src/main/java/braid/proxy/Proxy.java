@@ -167,6 +167,13 @@ public final class Proxy {
             }
         }
         senders.heard(sender, sentAt, batches);
+        if (sentAt == WRITERS_LEVEL && !context.peers().jammedTogether().isEmpty()) {
+            // A detour would jam too. Each of the writer's sessions now tries another proxy.
+            BraidException jammed = new BraidException(
+                    ErrorCode.UNAVAILABLE, "The links of node " + context.self() + " have jammed. Try another node.", 10);
+            batches.forEach(batch -> answer(Ack.refusing(batch, jammed)));
+            return;
+        }
         context.counters().tracer().onProxied(batches);
         long bytes = 0;
         for (Batch batch : batches) {

@@ -20,8 +20,11 @@ final class SendWindow {
     /** An answer is slow if it takes this much longer than twice the quickest. */
     private static final long SLACK_MICROS = 120_000;
 
-    /** The window covers so long at the usual rate: the backlog of a failover, or the last round trip if that was longer. */
-    private static final long LEAST_COVERED_MICROS = 400_000;
+    /**
+     * The window covers a little more than the last round trip at the usual rate, within these bounds. If it took a failover's whole
+     * backlog at once, one writer's oldest change would wait behind the newest of all others.
+     */
+    private static final long LEAST_COVERED_MICROS = 120_000;
 
     private static final long MOST_COVERED_MICROS = 2_000_000;
 
@@ -57,7 +60,7 @@ final class SendWindow {
         usualBytesPerMicro *=
                 Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
         usualBytesPerMicro += isUsual ? batchBytes / MEMORY_MICROS : 0;
-        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min(now - sentAt, MOST_COVERED_MICROS));
+        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min((now - sentAt) * 5 / 4, MOST_COVERED_MICROS));
         savedAt = now;
         probing = false;
     }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -56,10 +55,6 @@ public final class SlowCheck {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Set<Integer>> replicaSets = new LinkedHashSet<>();
     private final Set<Integer> asking = new HashSet<>();
-
-    /** By node, the look in which the link to it has lately jammed. */
-    private final Map<Integer, Long> jams = new TreeMap<>();
-
     private Map<Integer, Long> suspectedSince = new HashMap<>();
     private long looks;
     private boolean marking;
@@ -82,10 +77,7 @@ public final class SlowCheck {
         shards.serve(MarkSlow.class, (shard, mark) -> editor.edit(draft -> record(draft, mark)));
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
-        context.peers().onJam(node -> {
-            jams.put(node, looks);
-            markIfJammed();
-        });
+        context.peers().onJam(this::markIfJammed);
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }
 
@@ -110,20 +102,20 @@ public final class SlowCheck {
             neighbours.forEach(this::ask);
         }
         judgeAll();
-        jams.values().removeIf(look -> looks - look > LOOKS_BETWEEN_QUESTIONS);
         markIfJammed();
         followOwnMark();
     }
 
     /**
-     * Links to two nodes that jam together have this end in common. They have cost this node its work, so comparing would now find it well,
+     * The jams have cost this node its work, so comparing would now find it well,
      * and bring that work back. If the work has come from a slow neighbour, the load is to blame.
      */
     private void markIfJammed() {
-        if (jams.size() > 1 && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
+        List<Integer> jammed = context.peers().jammedTogether();
+        if (!jammed.isEmpty() && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
             mark(new MarkSlow(
                     context.self(),
-                    "Its links to %s jammed together.".formatted(Words.nodes(List.copyOf(jams.keySet())))));
+                    "Its links to %s jammed together.".formatted(Words.nodes(jammed))));
         }
     }
 

@@ -27,7 +27,7 @@ final class Prober implements Liveness {
     private static final int SIGNAL_SWEEPS = ECHO_SWEEPS + 1;
 
     /** A full link is not quickly filled further, so its echoes may be only this much later than its quickest. */
-    private static final long LATE_IF_FULL_MICROS = 75_000;
+    private static final long LATE_MICROS = 75_000;
 
     private final Link link;
     private final Links links;
@@ -57,7 +57,11 @@ final class Prober implements Liveness {
     /** Whether the other end has shown that it runs, and has not got the request, when that was due. */
     private boolean missed;
 
-    private boolean jammed;
+    private boolean lastEchoWasLate;
+
+    /** Whether the present echo, or the first of the late ones before it, was asked for in a calm, and no jam has been acted on since. */
+    private boolean mayJam;
+
     private boolean wasFull;
 
     /** How many echoes in a row were late while the link was full. One may be a pause of the other end. */
@@ -99,7 +103,8 @@ final class Prober implements Liveness {
             slowestEcho = Math.max(slowestEcho, travelled);
             quickestEcho = Math.min(quickestEcho, travelled);
             onAnswered();
-            lateAndFull = wasFull && travelled > 2 * quickestEcho + LATE_IF_FULL_MICROS ? lateAndFull + 1 : 0;
+            lastEchoWasLate = travelled > 2 * quickestEcho + LATE_MICROS;
+            lateAndFull = wasFull && lastEchoWasLate ? lateAndFull + 1 : 0;
             if (lateAndFull == 1) {
                 check();
             } else if (lateAndFull > 1) {
@@ -122,10 +127,13 @@ final class Prober implements Liveness {
         slowestEcho = Math.max(slowestEcho, links.patience.lateMicros()); // Any echo would have waited as long.
         if (sweepsSinceHeard >= AnswerTimeout.MOST_SWEEPS) {
             link.giveUp("no answer");
+        } else if (mayJam && lastEchoWasLate && links.jams.hasJustActed()) {
+            onJammed();
         } else if (asking) {
             judge(Math.min(sweepsSinceAsked, sweepsSinceHeard + 1), "no answer");
             lookForJam();
         } else if ((flowHasStopped && sweepsSinceAsked >= ECHO_SWEEPS)
+                || !link.isWritable()
                 || Math.min(sweepsHeardInARow, sweepsSinceSignal) > SIGNAL_SWEEPS
                 || sweepsSinceHeard > PING_SWEEPS
                 || sweepsSinceAsked >= (workSinceAsked ? LISTENING_SWEEPS : IDLE_SWEEPS)) {
@@ -142,7 +150,7 @@ final class Prober implements Liveness {
             sweepsSinceAsked = 0;
             workSinceAsked = false;
             missed = false;
-            jammed = false;
+            mayJam = lastEchoWasLate ? mayJam : links.jams.isCalm();
             wasFull = false;
             link.signal(new EchoRequest());
         }
@@ -172,17 +180,18 @@ final class Prober implements Liveness {
     private void lookForJam() {
         if (quickestEcho != Long.MAX_VALUE
                 && (missed || sweepsHeardInARow >= SIGNAL_SWEEPS)
-                && sweepsSinceAsked >= links.patience.sweepsForJam(quickestEcho)) {
+                && sweepsSinceAsked >= links.patience.sweepsForJam(quickestEcho) - (wasFull || links.jams.hasJustActed() ? 1 : 0)) {
             onJammed();
         }
     }
 
     private void onJammed() {
         links.jams.onTrouble();
-        if (!jammed && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS) {
-            jammed = true;
+        boolean acts = mayJam && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
+        mayJam = false;
+        if (acts) {
             links.checkAll();
-            links.jams.listener.accept(link);
+            links.jams.act(link);
         }
     }
 
