@@ -131,7 +131,7 @@ final class ForwardQueue {
         boolean writable = link.isWritable();
         long now = context.loop().nowMicros();
         long room = now - fullSince.getOrDefault(node, now) < HOLD_MICROS
-                ? HeapShare.WAITING_WRITES.of(context.host()) / 2
+                ? HeapShare.HELD_WRITES.of(context.host())
                 : 0;
         List<Batch> kept = new ArrayList<>(batches.size());
         Set<Long> heldSessions = new HashSet<>();

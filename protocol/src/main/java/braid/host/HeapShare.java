@@ -43,6 +43,8 @@ public enum HeapShare {
 
     INTAKE(32, 256),
     PINNED_INTAKES(32, 256),
+    /** Batches that a proxy holds for a full link. */
+    HELD_WRITES(16, 512),
     WAITING_WRITES(8, 256),
     WRITES_UNDER_WAY(4, 256),
 

@@ -99,6 +99,7 @@ public final class Server implements AutoCloseable {
                 WarmUp.runQuietly();
             }
             Node node = server.startNode();
+            WarmUp.loadCodecs();
             server.watch(server.host.loop());
             wanted.forEach(frontend -> server.open(frontend, node));
             server.runSources(node);

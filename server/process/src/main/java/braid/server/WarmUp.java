@@ -12,6 +12,8 @@ import braid.host.Network;
 import braid.host.Worker;
 import braid.host.real.RealHost;
 import braid.node.Node;
+import braid.wire.Bytes;
+import braid.wire.Codec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -91,6 +93,14 @@ public final class WarmUp {
         } finally {
             System.setErr(log);
         }
+    }
+
+    /** A follower first compresses a page when it takes over, and loading the library would then hold up all its readers. */
+    static void loadCodecs() {
+        Thread loader = new Thread(
+                () -> Stream.of(Codec.values()).forEach(codec -> codec.compress(Bytes.utf8(VALUE))), "codecs");
+        loader.setDaemon(true);
+        loader.start();
     }
 
     static void run(long mostSeconds) throws IOException {

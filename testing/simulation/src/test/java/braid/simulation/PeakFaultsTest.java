@@ -18,6 +18,7 @@ final class PeakFaultsTest extends PeakStory {
             NARROW_LINK, PROXY, 150
             NARROW_LINK, RELAY, 400
             DELAYED, LEADER, 500
+            DELAYED_AND_FULL, LEADER, 500
             DELAYED, PROXY, 150
             ZONE_CUT_OFF, LEADER, 500
             """)
