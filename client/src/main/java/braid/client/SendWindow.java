@@ -21,7 +21,7 @@ final class SendWindow {
     private static final long SLACK_MICROS = 120_000;
 
     /**
-     * The window covers a little more than the last round trip at the usual rate, within these bounds. If it took a failover's whole
+     * The window covers one and a half of the last round trip at the usual rate, within these bounds. If it took a failover's whole
      * backlog at once, one writer's oldest change would wait behind the newest of all others.
      */
     private static final long LEAST_COVERED_MICROS = 120_000;
@@ -60,7 +60,7 @@ final class SendWindow {
         usualBytesPerMicro *=
                 Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
         usualBytesPerMicro += isUsual ? batchBytes / MEMORY_MICROS : 0;
-        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min((now - sentAt) * 5 / 4, MOST_COVERED_MICROS));
+        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min((now - sentAt) * 3 / 2, MOST_COVERED_MICROS));
         savedAt = now;
         probing = false;
     }
