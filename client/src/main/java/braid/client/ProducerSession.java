@@ -608,10 +608,13 @@ final class ProducerSession {
         }
         if (outcomes.waitsOut(why)) {
             // The proxy may be cut from the shard. If the shard is down, trying them all would only cost links.
-            if (why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES) {
+            boolean leaves = why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES;
+            if (leaves) {
                 leaveProxy();
             }
-            startOver(pauseBeforeRetry(why.retryAfterMillis() * 1000L));
+            // What one proxy has asked for need not hold up the first tries of others.
+            boolean isAdviceStale = leaves && route.hasAlternative() && retries < QUICK_RETRIES;
+            startOver(pauseBeforeRetry(isAdviceStale ? 0 : why.retryAfterMillis() * 1000L));
             return;
         }
         if (why.code() == ErrorCode.MOVED

@@ -145,6 +145,10 @@ final class Founders {
         IntStream.range(0, count())
                 .filter(founder -> link.isDialledAt(addresses.get(founder)))
                 .forEach(founder -> parted.put(founder, other));
+        // Several rounds of greetings in a row can fail without reaching a founder, so any meeting with one counts.
+        if (isOutvoted() && addresses.stream().anyMatch(link::isDialledAt)) {
+            waitIfOutvoted();
+        }
         // No other founder may be there to say so.
         if (isFounder()
                 && link.isDialled()
