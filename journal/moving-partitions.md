@@ -52,8 +52,10 @@ A survivor's doubtful tail is kept only if it is of the term in which the shard 
 No move is planned during a forced recovery, nor after a loss of the catalog until every node has said which shard numbers it has used.
 
 Kafka offsets skip the lost changes, and only the ended shard knows how many they were. A shard that was recovered empty was retired ten minutes later, since nothing was left in it. Its lost changes
-then counted as trimmed, among other shards' kept ones, whose offsets shifted or were refused (`RetiredLossTest`). A shard that was recovered since its move now stays until retention has passed its end
-in every shard. Keeping the gap in the catalog instead would take a count for each partition, since a feed that is made later has offsets too. The price is an empty shard, and its successors, for the longest retention.
+then counted as trimmed, among other shards' kept ones, whose offsets shifted or were refused (`RetiredLossTest`). The first fix kept only shards that were recovered since their move. The first random runs with a loss and a retirement then found that *any* empty shard is evidence:
+a cursor's epoch is a sum over its shards, so once one of them was retired, a cursor from disks that had been rolled back without a word was accepted. So there is one rule. A shard stays until retention has passed
+its end in every shard. Keeping the evidence in the catalog instead would take each retired shard's terms, and a count for each partition, since a feed that is made later has offsets too.
+The price is that one table with a long retention keeps all ended shards for that long. It nearly did before, since a shard goes only after its predecessors, and merges join the lines.
 
 ## What the rest does with ended shards
 

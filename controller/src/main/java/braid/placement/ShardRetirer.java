@@ -36,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Retires the shards that a {@link RangeMove} has ended, once retention has left them no change. They go together, and after
+ * Retires the shards that a {@link RangeMove} has ended, once retention has passed their end. They go together, and after
  * all earlier ones, so a shard has either all its predecessors or none. The catalog's leader takes them out of the map, and each
  * node deletes its replicas. A founding shard only leaves the map, since it keeps groups and intakes.
  */
@@ -100,7 +100,6 @@ public final class ShardRetirer {
     }
 
     private CompletableFuture<Void> retireIfEmpty(RangeMove move) {
-        int recoveries = catalog.recoveries().size();
         return hasRemains(move)
                 .thenCompose(any -> any
                         ? completedFuture(null)
@@ -108,33 +107,28 @@ public final class ShardRetirer {
                             // A round later, those who began just before this have passed the shards.
                             boolean isSettled = emptiedAt.equals(emptied.put(move.id(), emptiedAt));
                             return isSettled
-                                    ? editor.edit(draft -> retire(draft, move, emptiedAt, recoveries))
+                                    ? editor.edit(draft -> retire(draft, move, emptiedAt))
                                             .thenRun(() -> {})
                                     : completedFuture(null);
                         }));
     }
 
     /**
-     * Kafka offsets skip what a shard has lost after its end, and only that shard knows how much it was. So it stays while any
-     * other shard keeps a change from before, whose offset would shift.
+     * An empty shard is still evidence of losses. A cursor's epoch cannot be checked without it, and only it knows how many changes it
+     * lost after its end, which Kafka offsets skip. So it stays until retention has passed its end in the other shards too.
      */
     private CompletableFuture<Boolean> hasRemains(RangeMove move) {
-        long lostThrough = lostThrough(move);
-        return anyOf(move.ending().stream().map(shard -> leaders.call(new ReadRemains(shard))))
-                .thenCompose(any -> any || lostThrough == Stamps.NONE
-                        ? completedFuture(any)
-                        : anyOf(catalog.shardMap().ranges().stream()
-                                .filter(range -> range.since() < lostThrough)
-                                .map(range -> leaders.call(new ReadRemainsThrough(range.shard(), lostThrough)))));
-    }
-
-    /** Returns the last end of those ending shards that were recovered since the move was decided, or {@link Stamps#NONE}. */
-    private long lostThrough(RangeMove move) {
-        return catalog.shardMap().ranges().stream()
-                .filter(range -> move.ending().contains(range.shard())
-                        && catalog.wasRecoveredSince(move.recoveries(), range.shard()))
+        List<ShardRange> ranges = catalog.shardMap().ranges();
+        long end = ranges.stream()
+                .filter(range -> move.ending().contains(range.shard()))
                 .mapToLong(ShardRange::until)
                 .reduce(Stamps.NONE, Math::max);
+        return anyOf(move.ending().stream().map(shard -> leaders.call(new ReadRemains(shard))))
+                .thenCompose(any -> any
+                        ? completedFuture(true)
+                        : anyOf(ranges.stream()
+                                .filter(range -> range.since() < end)
+                                .map(range -> leaders.call(new ReadRemainsThrough(range.shard(), end)))));
     }
 
     private static CompletableFuture<Boolean> anyOf(Stream<CompletableFuture<Remains>> answers) {
@@ -150,10 +144,9 @@ public final class ShardRetirer {
                 .thenApply(Collections::max);
     }
 
-    private void retire(Draft draft, RangeMove move, long emptiedAt, int recoveries) {
+    private void retire(Draft draft, RangeMove move, long emptiedAt) {
         if (!move.equals(catalog.get(RangeMove.DONE, move.id()))
-                || !isDue(move)
-                || catalog.recoveries().size() != recoveries) {
+                || !isDue(move)) {
             return;
         }
         LOG.info("Retiring {}, of which retention has left nothing", Words.shards(move.ending()));

@@ -1,5 +1,10 @@
 package braid.simulation;
 
+import braid.client.Start;
+import braid.client.ReadOptions;
+import braid.model.ErrorCode;
+import braid.model.Cursor;
+import braid.testing.SimDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -18,7 +23,7 @@ import java.util.List;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
-/** A Kafka partition lies in shard 0 and in shard 2, which ends and is then recovered empty. */
+/** An ended shard that has no change is still evidence of a loss, while shard 0 keeps changes from before its end. */
 class RetiredLossTest extends Story {
     private static final List<Integer> SAFE = List.of(0, 1, 2);
     private static final List<Integer> DOOMED = List.of(3, 4, 5);
@@ -49,8 +54,33 @@ class RetiredLossTest extends Story {
         await(() -> map().range(2) == null);
     }
 
-    private void loseAnEndedShard() {
+    @Test
+    void aCursorOfDisksThatWereRolledBackStaysUnsafe() {
+        startWithTwoShards();
+        world.await(cluster.operator.writer().put("orders", keyIn(0), "kept"));
+        List<SimDisk.Image> copies = backUp();
+        world.await(cluster.operator.writer().put("orders", keyIn(0), "lost"));
+        Cursor lost = read(ReadOptions.feed("orders").wholeFeed().untilNow()).get(1).cursor();
+        cluster.nodes.forEach(node -> node.host.crash());
+        for (SimNode node : cluster.nodes) {
+            node.host.disk().restore(copies.get(node.id()));
+            node.restart();
+        }
+        awaitHealth();
+        move(1, SAFE);
+
+        pass(2 * STAY_SECONDS);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("orders").from(Start.after(lost)).untilNow()));
+    }
+
+    private void startWithTwoShards() {
         start(new Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(new Moves(true, STAY_SECONDS * 1_000_000L))), 20, 1);
+    }
+
+    /** The Kafka partition also lies in shard 2, which ends and is then recovered empty. */
+    private void loseAnEndedShard() {
+        startWithTwoShards();
         DOOMED.forEach(id -> cluster.addNode());
         await(() -> leaderOf(Catalog.SHARD).node().context().catalog().nodes() == 6);
         awaitHealth();
