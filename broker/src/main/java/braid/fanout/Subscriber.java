@@ -187,10 +187,19 @@ final class Subscriber extends OutgoingSubscription {
                         confirmed = answer == asking ? null : asked;
                         onAnswer(answer, null);
                     },
-                    why -> onAnswer(answer, why));
+                    why -> onRefusal(answer, asked, why));
             return false;
         }
         return checked;
+    }
+
+    /** A final verdict holds whichever flow this is on by now. Each flow may fail further on, sooner than the leaders can answer. */
+    private void onRefusal(CompletableFuture<Void> answer, Position asked, BraidException why) {
+        if (why.code() == ErrorCode.CURSOR_UNSAFE && isOpen() && !checked && position.equals(asked)) {
+            end(why);
+        } else {
+            onAnswer(answer, why);
+        }
     }
 
     private void onAnswer(CompletableFuture<Void> answer, @Nullable BraidException refusal) {

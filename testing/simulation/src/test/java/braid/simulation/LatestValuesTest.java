@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.config.NodeConfig.Policy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -374,6 +375,31 @@ final class LatestValuesTest extends Story {
                         .from(Start.after(start))
                         .untilNow()));
         assertThat(snapshot()).isEqualTo(source);
+    }
+
+    /** Its flow passes a shard that has no more rows and fails in the next, each time before the leaders have judged the cursor. */
+    @Test
+    void aSnapshotOfWhichOneShardHasLostItsPartIsRefusedThoughLeadersAreSlowToJudge() {
+        start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        int lost = orders.foundingShardOf(orders.partitions() - 1);
+        put(keyIn(lost), "value");
+        put(keyIn(1 - lost), "value");
+        SimNode survivor = followerOf(lost);
+        pass(1);
+        survivor.host.kill();
+        pass(2);
+        Cursor row = read(ReadOptions.feed("orders").wholeFeed().from(Start.snapshot()).untilNow()).get(0).cursor();
+        cluster.replicasOf(lost).forEach(node -> node.host.kill());
+        survivor.restart();
+        pass(4);
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+        pass(4);
+
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof MoveProtocol.ReadCursorEpoch ? 300_000 : 0));
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("orders").from(Start.after(row)).untilNow()));
     }
 
     @Test
