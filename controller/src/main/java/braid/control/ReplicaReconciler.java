@@ -2,6 +2,7 @@ package braid.control;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.recovery.Succession;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.RangeMove;
@@ -129,7 +130,8 @@ final class ReplicaReconciler {
         return replica.role() == Role.LEADER
                 && holding != null
                 && (holding.isMoving() || !isAt(replica, holding.replicas()))
-                && !isBeingTakenOver(replica);
+                && !isBeingTakenOver(replica)
+ && !Succession.isUnrecorded(catalog, replica);
     }
 
     private static boolean isAt(ReplicaStatus leader, List<Integer> nodes) {

@@ -1,5 +1,6 @@
 package braid.placement;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -60,6 +61,10 @@ public final class ReplicaAssigner {
     private final Editor editor;
     private final Surveyor surveyor;
     private final RangeMover mover;
+
+    /** Whether a leader is of an era that the cluster may yet overrule. */
+    private final Predicate<ReplicaStatus> isRival;
+
     private final StalledCopies stalls = new StalledCopies();
     private int nodesSeen = Integer.MAX_VALUE;
     private long gatherUntil = Long.MIN_VALUE;
@@ -69,7 +74,8 @@ public final class ReplicaAssigner {
     private long planAgainAt = Long.MAX_VALUE;
 
     public ReplicaAssigner(
-            NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor, RangeMover mover) {
+            NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor, RangeMover mover, Predicate<ReplicaStatus> isRival) {
+        this.isRival = isRival;
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
@@ -117,9 +123,9 @@ public final class ReplicaAssigner {
     }
 
     /** No copy gets past damage in a shard's only replica, so such a move must not keep other shards from their turn. */
-    private static boolean canBeCopied(int shard, Census census) {
+    private boolean canBeCopied(int shard, Census census) {
         ReplicaStatus leader = census.leaderOf(shard);
-        return leader != null && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
+        return leader != null && !isRival.test(leader) && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
     }
 
     private CompletableFuture<Boolean> isQuiet() {

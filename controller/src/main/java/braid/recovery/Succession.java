@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
-record Succession(List<Step> steps) {
+public record Succession(List<Step> steps) {
     /** By shard. */
     static final Kind<Succession> KIND = new Kind<>("succession/", Succession.class);
 
@@ -62,6 +62,14 @@ record Succession(List<Step> steps) {
 
     static Succession of(Catalog catalog, int shard) {
         return Objects.requireNonNullElse(catalog.get(KIND, shard), NONE);
+    }
+
+    /**
+     * Returns whether a leader's term is of an era that the catalog has no record of. The cluster may yet overrule it, so it must
+     * not move its shard, nor say which nodes have it.
+     */
+    public static boolean isUnrecorded(Catalog catalog, ReplicaStatus leader) {
+        return leader.shard() != Catalog.SHARD && of(catalog, leader.shard()).lacks(leader.term());
     }
 
     /**
