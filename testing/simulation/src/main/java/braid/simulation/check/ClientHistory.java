@@ -1,5 +1,6 @@
 package braid.simulation.check;
 
+import java.util.BitSet;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Cursor;
@@ -40,6 +41,7 @@ public final class ClientHistory {
     private final List<PartitionReading> partitionReadings = new ArrayList<>();
     private final List<TeamLog> teams = new ArrayList<>();
     private final Map<Resumption, Reading.Origin> origins = new HashMap<>();
+    private final BitSet loggedEnds = new BitSet();
     private @Nullable Loss loss;
     private boolean trimsByTable;
     private ShardMap shards = ShardMap.NONE;
@@ -83,6 +85,15 @@ public final class ClientHistory {
     public void setShards(ShardMap all) {
         shards = all;
         hasMoves |= all.ranges().stream().anyMatch(range -> !range.isOpen());
+    }
+
+    /** A replica has applied its shard's end. */
+    public void onEndLogged(int shard) {
+        loggedEnds.set(shard);
+    }
+
+    boolean hasLoggedEnd(int shard) {
+        return shard >= 0 && loggedEnds.get(shard);
     }
 
     /** Returns whether any shard has ended in this run, also in a history that is lost. Only then is any rule relaxed for moves. */
@@ -251,7 +262,7 @@ public final class ClientHistory {
                         .anyMatch(range -> range.contains(slot)
                                 && range.until() >= after
                                 && range.until() < before
-                                && known.concerns(range.shard()));
+                                && known.mayHaveLostItsMiddle(range.shard()));
     }
 
     boolean mayBeInherited(Write write) {

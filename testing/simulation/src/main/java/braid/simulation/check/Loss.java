@@ -1,5 +1,6 @@
 package braid.simulation.check;
 
+import braid.model.ShardRange;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Owners;
@@ -31,6 +32,7 @@ public final class Loss {
     private final Map<Integer, Long> keptByShard = new TreeMap<>();
     private final Map<Integer, Long> logEndByShard = new TreeMap<>();
     private final Map<Integer, Long> answeredAtByShard = new TreeMap<>();
+    private final BitSet endedBeforeRecovery = new BitSet();
     private final List<Notice> notices = new ArrayList<>();
     private final Map<Write, Set<Position>> salvaged = new HashMap<>();
     private long endedAt = Write.NEVER;
@@ -47,6 +49,9 @@ public final class Loss {
         logEndByShard.merge(shard, logEnd, Math::max);
         keptByShard.merge(shard, kept, Math::min);
         lastShardAt = history.now();
+        if (history.hasLoggedEnd(shard)) {
+            endedBeforeRecovery.set(shard);
+        }
     }
 
     /** The operator has been told that a shard is recovered. */
@@ -107,8 +112,13 @@ public final class Loss {
 
     /** Returns whether a write may have been lost by a shard that had ended. Its successors then keep its number, and its value. */
     boolean mayBeInherited(Write write) {
-        return write.lost
-                && write.possibleShards().anyMatch(shard -> !history.shards().isOpen(shard) && concerns(shard));
+        return write.lost && write.possibleShards().anyMatch(this::mayHaveLostItsMiddle);
+    }
+
+    /** Returns whether a shard had ended before a recovery cut its log. A restore takes the successors back too, and so leaves no gap. */
+    boolean mayHaveLostItsMiddle(int shard) {
+        ShardRange range = history.shards().range(shard);
+        return endedBeforeRecovery.get(shard) && range != null && keptByShard.getOrDefault(shard, range.until()) < range.until();
     }
 
     boolean hasEndedBefore(long moment) {
