@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.PartitionSet;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -245,11 +246,20 @@ final class ShortLivedTables implements Readers {
                 .skip(1)
                 .boxed()
                 .flatMap(shard -> cluster.replicasOf(shard).stream()
-                        .flatMap(node -> Stream.concat(
-                                        passing.filesOn(node.host.disk(), "history." + shard + ".").stream(),
-                                        node.host.disk().list("latest." + shard + "." + drafts.oldId() + ".").stream())
+                        .flatMap(node -> Stream.of(
+                                        passing.filesOn(node.host.disk(), "history." + shard + "."),
+                                        node.host.disk().list("latest." + shard + "." + drafts.oldId() + "."),
+                                        hasUntrimmedClicks(node, shard) ? List.of("log." + shard) : List.<String>of())
+                                .flatMap(List::stream)
                                 .map(file -> node.name() + "/" + file)))
                 .toList();
+    }
+
+    /** They may be in no history file yet. */
+    private boolean hasUntrimmedClicks(SimNode node, int shard) {
+        PartitionSet clicks = PartitionSet.ofTables(mixed.tables().get(0).id());
+        return !retention.limitsSize()
+                && SimCluster.shardOn(node, shard).logs().retainedTables(clicks).findAny().isPresent();
     }
 
     private long slotOf(Change change) {

@@ -234,10 +234,24 @@ final class SimKafkaMember {
                                 acknowledged[partition]);
                         starts.add(!isLibrdkafka() ? betweenTheEnds(partition, offset) : completedFuture(offset));
                     }
-                    return Futures.all(starts);
+                    return beatingUntil(Futures.all(starts));
                 })
                 .thenAccept(starts ->
                         IntStream.range(0, starts.size()).forEach(i -> consume(partitions.get(i), starts.get(i))));
+    }
+
+    /** sarama and kafka-go send heartbeats while they look up their partitions' ends, which they do on other connections. */
+    private <T> CompletableFuture<T> beatingUntil(CompletableFuture<T> lookups) {
+        if (!lookups.isDone()) {
+            host.loop().schedule(HEARTBEAT_MICROS, () -> {
+                if (!lookups.isDone()) {
+                    SimKafkaClient other = new SimKafkaClient(cluster, host);
+                    var unused = beatingUntil(lookups);
+                    var unheard = heartbeatBy(other).whenComplete((done, refusal) -> other.close());
+                }
+            });
+        }
+        return lookups;
     }
 
     private CompletableFuture<Long> betweenTheEnds(int partition, long offset) {
@@ -349,12 +363,15 @@ final class SimKafkaMember {
         if (lease != null) {
             return renew(lease);
         }
+        return heartbeatBy(client).thenAccept(reply -> require(reply.errorCode()));
+    }
+
+    private CompletableFuture<HeartbeatResponseData> heartbeatBy(SimKafkaClient connections) {
         var request = new HeartbeatRequestData()
                 .setGroupId(team.name())
                 .setMemberId(id)
                 .setGenerationId(generation);
-        return client.call(coordinator, request, 4, HeartbeatResponseData.class)
-                .thenAccept(reply -> require(reply.errorCode()));
+        return connections.call(coordinator, request, 4, HeartbeatResponseData.class);
     }
 
     /** Throws {@code FENCED} if the member must join again, and another refusal if it must look for its coordinator. */
