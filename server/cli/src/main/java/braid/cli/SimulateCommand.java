@@ -23,6 +23,9 @@ final class SimulateCommand extends BraidCommand {
     @Option(names = "--threads", description = "How many to run at once. Default: one for each core.")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--moves", description = "Split, merge and move shards in every run. Default: in one of four.")
+    boolean moves;
+
     @Override
     public Integer call() {
         if (runs < 1 || threads < 1) {
@@ -30,9 +33,12 @@ final class SimulateCommand extends BraidCommand {
         }
         // Nodes under faults have much to say. Their loggers read this when they are made.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.braid", "off");
+        if (moves) {
+            Campaign.forceMoves();
+        }
         PrintStream err = terminal().err();
         Campaign.Totals totals = Campaign.run(seed, runs, threads, runs == 1 ? err::println : line -> {}, failure -> {
-            err.printf("FAILED: braid simulate --runs 1 --seed %d%n", failure.seed());
+            err.printf("FAILED: braid simulate --runs 1 --seed %d%s%n", failure.seed(), moves ? " --moves" : "");
             if (runs == 1) {
                 failure.cause().printStackTrace(err);
             } else {

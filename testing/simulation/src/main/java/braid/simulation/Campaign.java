@@ -30,6 +30,11 @@ public final class Campaign {
         this.onFailure = onFailure;
     }
 
+    /** Gives every later run of this process moves. */
+    public static void forceMoves() {
+        System.setProperty(RangeMoves.PROPERTY, "true");
+    }
+
     /** Blocks until all have run. Failures are reported as they happen, one at a time. */
     public static Totals run(
             long firstSeed, long runs, int threads, Consumer<String> story, Consumer<Failure> onFailure) {

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.shard.Registers;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -83,7 +84,7 @@ final class SimCluster {
     }
 
     final World world;
-    final Plan plan;
+    Plan plan;
     final List<SimNode> nodes = new ArrayList<>();
     Consumer<SimNode> onNodeAdded = node -> {};
     final ClientHistory history = new ClientHistory();
@@ -259,6 +260,11 @@ final class SimCluster {
         return history.send(writer, table, key, filler);
     }
 
+    /** From now on the checks allow for a shorter retention, which the caller sets. */
+    void expectRetention(Duration retention) {
+        plan = new Plan(plan.nodes, plan.shards, new Policy(retention, 0, plan.policy.replaceAfter()), plan.tuning, plan.zones);
+    }
+
     /** Returns how many of the first writes are older than the retention, whatever any clock says. */
     int trimmableWrites() {
         if (plan.policy.retentionBytes() > 0) {
@@ -405,6 +411,13 @@ final class SimCluster {
             @Override
             public void onRedated(Shard shard) {
                 datings.add(shard.dates());
+            }
+
+            @Override
+            public void onRegisters(Shard shard, List<Registers.Register> changed) {
+                if (shard.span().hasEndedInLog()) {
+                    history.onEndLogged(shard.id());
+                }
             }
         });
         catalog.onChange(() -> checkId(catalog.cluster()));

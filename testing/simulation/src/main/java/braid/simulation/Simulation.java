@@ -105,6 +105,13 @@ public final class Simulation {
         await("the cluster to form", cluster::isHealthy, cluster::toString);
         Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
 
+        RangeMoves moves = new RangeMoves(cluster, random, log);
+        if (retires && !cluster.plan.trims() && random.nextBoolean()) {
+            log.accept("retiring shards before anything is written");
+            scatter(3, AFTERMATH_MICROS, moves::moveSome);
+            world.runFor(STAY_MICROS * 3 / 2);
+        }
+
         SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
         Traffic traffic = new Traffic(cluster, tables, clients);
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
@@ -131,7 +138,6 @@ public final class Simulation {
             scatter(pick(0, 1, 4), stormMicros, rollout::goBackOnOne);
             scatter(pick(1, 3, 10), stormMicros, rollout::upgrade);
         }
-        RangeMoves moves = new RangeMoves(cluster, random, log);
         if (cluster.plan.hasMoves()) {
             scatter(pick(2, 6, 15, 30), stormMicros, moves::moveSome);
         }
@@ -221,6 +227,9 @@ public final class Simulation {
             copies.verify();
         }
         cluster.verify();
+        if (disastrous && retires) {
+            new ExpiryAfterLoss(cluster, changes, moves, copies != null, log).run(STAY_MICROS);
+        }
         return new Result(
                 world.fingerprint(),
                 cluster.nodes.size(),
@@ -321,7 +330,7 @@ public final class Simulation {
         // With a fan-out of 2, writes pass several levels of proxies. With 200 shards, a whole feed's merger is wide.
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
         if (withMoves) {
-            boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
+            boolean retires = random.nextInt(4) == 0;
             tuning = tuning.withMoves(new Moves(true, retires ? STAY_MICROS : Moves.ON.endedStayMicros(), balancing));
         }
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
