@@ -37,5 +37,6 @@ A fetch names no group, and matching it to one by host or client id would be a g
 
 ## Dead letters
 
-The client asks the coordinator for a preview, saves the copy, and then stores the skip. A crash between the last two makes a second copy when the command is repeated.
-One copy exactly would need a write across two shards. The copy names its origin, by which a reader can drop the repeat.
+The client asks the coordinator for a preview, saves the copy, and then stores the skip. A crash between the last two made a second copy when the command was repeated.
+The command now reads the key's partition of that table first. Two attempts at once can still both write, since one copy exactly would need a write across two shards. A named writer would
+fence the other attempt, but its positions must rise, and a name for each skip would need a right of its own. The copy names its origin, by which a reader can drop the repeat.

@@ -1,5 +1,6 @@
 package braid.client;
 
+import java.util.function.Predicate;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class ChangeFinder {
     private final Reader reader;
     private final CompletableFuture<@Nullable Change> found = new CompletableFuture<>();
-    private long toPass;
+    private final Predicate<Change> isWanted;
 
-    private ChangeFinder(Reader reader, long toPass) {
+    private ChangeFinder(Reader reader, Predicate<Change> isWanted) {
         this.reader = reader;
-        this.toPass = toPass;
+        this.isWanted = isWanted;
     }
 
     /** Gives the change that has this cursor, as a reader of the cursor's stream gets it. */
@@ -39,19 +40,24 @@ final class ChangeFinder {
 
     /** Gives the change that follows so many others after a cursor, with no hand-off between. */
     static CompletableFuture<Change> after(BraidClient client, String feed, Cursor start, long others) {
-        return client.openReader(ReadOptions.feed(feed).from(Start.after(start)).untilNow())
-                .thenCompose(reader -> {
-                    ChangeFinder finder = new ChangeFinder(reader, others);
-                    reader.onReady(finder::look);
-                    return client.inTime(finder.found, "The change cannot be read now.")
-                            .whenComplete((change, failure) -> reader.close());
-                })
+        long[] toPass = {others};
+        return first(client, ReadOptions.feed(feed).from(Start.after(start)), change -> toPass[0]-- == 0)
                 .thenApply(change -> {
                     if (change == null) {
                         throw noChange();
                     }
                     return change;
                 });
+    }
+
+    /** Gives the first change that passes a test, or null if there is none up to the present or a hand-off. */
+    static CompletableFuture<@Nullable Change> first(BraidClient client, ReadOptions options, Predicate<Change> isWanted) {
+        return client.openReader(options.untilNow()).thenCompose(reader -> {
+            ChangeFinder finder = new ChangeFinder(reader, isWanted);
+            reader.onReady(finder::look);
+            return client.inTime(finder.found, "The change cannot be read now.")
+                    .whenComplete((change, failure) -> reader.close());
+        });
     }
 
     private void look() {
@@ -62,12 +68,10 @@ final class ChangeFinder {
                     return;
                 }
                 List<Change> changes = batch == null ? List.of() : batch.changes();
-                if (toPass < changes.size()) {
-                    found.complete(changes.get((int) toPass));
-                } else if (batch == null || batch.handOff() != null) {
-                    found.complete(null);
+                Change wanted = changes.stream().filter(isWanted).findFirst().orElse(null);
+                if (wanted != null || batch == null || batch.handOff() != null) {
+                    found.complete(wanted);
                 }
-                toPass -= changes.size();
             }
         } catch (BraidException refusal) {
             found.completeExceptionally(refusal);

@@ -1,5 +1,8 @@
 package braid.client;
 
+import braid.model.ErrorCode;
+import braid.link.Futures;
+import java.util.Objects;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -163,8 +166,24 @@ final class Skipper {
         headers.add(new Header("braid-group", Bytes.utf8(name)));
         headers.add(new Header("braid-origin", origin));
         Bytes key = change.key().length() == 0 ? origin : change.key();
-        return client.inTime(
-                client.writer().write(deadLetters, key, change.value(), headers),
-                "The copy cannot be saved in '" + deadLetters + "' now, so nothing is skipped.");
+        return hasCopy(key, change.value(), headers)
+                .thenCompose(isSaved -> isSaved
+                        ? completedFuture(null)
+                        : client.inTime(
+                                client.writer().write(deadLetters, key, change.value(), headers),
+                                "The copy cannot be saved in '" + deadLetters + "' now, so nothing is skipped."));
+    }
+
+    /** An earlier attempt may have failed after its copy. A token that may only write the table cannot look. */
+    private CompletableFuture<Boolean> hasCopy(Bytes key, @Nullable Bytes value, List<Header> headers) {
+        return client.describe(deadLetters)
+                .thenCompose(table -> ChangeFinder.first(
+                        client,
+                        ReadOptions.feed(deadLetters).partition(table.tables().get(0).partitionOf(key)),
+                        copy -> copy.headers().equals(headers) && copy.key().equals(key) && Objects.equals(copy.value(), value)))
+                .thenApply(Objects::nonNull)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FORBIDDEN)
+                        ? completedFuture(false)
+                        : CompletableFuture.failedFuture(error));
     }
 }

@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol;
+import braid.testing.SimHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -77,6 +79,29 @@ class SkipTest {
                     .extracting(Header::valueText)
                     .containsExactly("search", "orders/" + bad.partition() + "/" + bad.sequence());
         });
+    }
+
+    @Test
+    void aSkipThatFailsAfterItsCopyMakesNoSecondOne() {
+        Change bad = all.get(7);
+        SimHost desk = rig.world.host("desk");
+        rig.world.network().intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof GroupProtocol.SkipChange skip && !skip.preview()) {
+                rig.world.schedule(0, desk::crash);
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        var unused = rig.connect(desk).groups().skip("search", of(bad).deadLetters("rejects"));
+        rig.world.runUntil(() -> !desk.isUp());
+        rig.world.network().intercept(null);
+        assertThat(rig.show(team).skips()).isEmpty();
+        assertThat(read(ReadOptions.feed("rejects"))).hasSize(1);
+
+        skip("search", of(bad).deadLetters("rejects"));
+
+        assertThat(rig.show(team).skips()).hasSize(1);
+        assertThat(read(ReadOptions.feed("rejects"))).hasSize(1);
     }
 
     @Test
