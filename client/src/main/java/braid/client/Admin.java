@@ -479,7 +479,8 @@ public final class Admin {
 
     /**
      * Takes unknown groups for new from now on. A consumer of a lost one that returns later is told nothing. Fails with
-     * {@code CONFLICT} unless each of the {@link #doubtedGroups} is named.
+     * {@code CONFLICT} unless each of the {@link #doubtedGroups} is named. If any group is named, new ones are accepted all the same, so
+     * that no more come to be doubted. The unnamed ones stay refused until the call is repeated.
      *
      * @param lost those that were in use before the loss. They start at their oldest records once they are resumed
      * @param fresh those that are new. They are dropped, and so start where their consumers ask
@@ -491,7 +492,7 @@ public final class Admin {
         // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be
         // refused.
         return previewAcceptNewGroups()
-                .thenCompose(doubt -> named.get()
+                .thenCompose(doubt -> (lost.isEmpty() && fresh.isEmpty() ? named.get() : CompletableFuture.completedFuture(List.<String>of()))
                         .thenCompose(before -> callIfWanted(new AcceptNewGroups(doubt.checksum())))
                         .thenCompose(accepted -> named.get())
                         .thenCompose(doubted -> Futures.all(doubted.stream()

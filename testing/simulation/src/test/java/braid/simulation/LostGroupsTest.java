@@ -145,6 +145,23 @@ final class LostGroupsTest extends Story {
         assertThat(kafkaStartOf(inLostShard)).isEqualTo(-1);
     }
 
+    @Test
+    void aProgramThatKeepsTryingNewKafkaGroupsDoesNotPutOffTheirAcceptance() {
+        loseAllOfShardOne();
+        put(0, "unread");
+        List<String> tried = List.of(groupIn(1, "first"), groupIn(1, "second"), groupIn(1, "third"));
+        assertThat(kafkaJoin(tried.get(0))).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(kafkaJoin(tried.get(1))).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+        assertThatThrownBy(() -> world.await(client.admin().acceptNewGroups(List.of(), tried.subList(0, 1))))
+                .hasMessageContainingAll(tried.get(1), "--lost", "--new");
+
+        assertThat(kafkaJoin(tried.get(2))).isEqualTo(Errors.NONE);
+        assertThat(kafkaJoin(tried.get(1))).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        world.await(client.admin().acceptNewGroups(List.of(), tried.subList(0, 2)));
+        assertThat(kafkaJoin(tried.get(1))).isEqualTo(Errors.NONE);
+    }
+
     /** It asks just as a lost group does, so only the operator can tell them apart. */
     @Test
     void newGroupsAreNotAcceptedWhileARefusedKafkaGroupIsUnnamed() {
