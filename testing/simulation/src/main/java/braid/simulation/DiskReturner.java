@@ -31,6 +31,15 @@ final class DiskReturner {
         disks.computeIfPresent(node, (same, older) -> node.host.disk().copy());
     }
 
+    /** Returns whether a node is trusted in every shard that counts on it. Other nodes may be down. */
+    boolean hasAllItsLogs(SimNode node) {
+        return node.isRunning()
+                && cluster.shardIds()
+                        .allMatch(shard -> is(ReplicaStatus::trusted, node, shard)
+                                || cluster.replicasOf(shard).stream()
+                                        .noneMatch(other -> is(status -> status.members().isVoter(node.id()), other, shard)));
+    }
+
     /** Is called before a node's disk is emptied, damaged or rolled back, which can take a replica away too. */
     void keepDiskOf(SimNode node) {
         if (disks.putIfAbsent(node, node.host.disk().copy()) == null) {

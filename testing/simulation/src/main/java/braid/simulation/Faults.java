@@ -223,6 +223,8 @@ final class Faults {
         if (!damageMayBeHidden && unlucky.isRunning() && isWhole()) {
             unlucky = victim;
             returner.onSound(victim);
+        } else if (!damageMayBeHidden && returner.hasAllItsLogs(unlucky)) {
+            returner.onSound(unlucky);
         }
         damageMayBeHidden |= kind == Kind.FLIPPED_BIT;
         return unlucky;

@@ -97,9 +97,11 @@ final class SimHttpReader implements SimHttp.Listener {
                 .map(lead -> Position.passed(Stamps.ofMillis(millis + lead) - 1))
                 .toList();
         boolean isExact = dated.contains(position);
-        boolean wasShown = cluster.nodes.stream().anyMatch(node -> node.highestClockMillis() >= millis);
+        // A node's own time runs on for a moment after all clocks have gone back. The operator's clock is right.
+        boolean hasPassed = cluster.operatorHost.loop().wallMicros() / 1000 >= millis
+                || cluster.nodes.stream().anyMatch(node -> node.highestClockMillis() >= millis);
         check(
-                isExact || (wasShown && dated.stream().anyMatch(position::isBefore)),
+                isExact || (hasPassed && dated.stream().anyMatch(position::isBefore)),
                 "A start by time is at another time",
                 this,
                 position);

@@ -1,5 +1,7 @@
 package braid.simulation.check;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Position;
@@ -15,7 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class TeamLosses {
     /** {@code isGone} says whether the worker has since died, left or been fenced. */
-    private record Processed(Write write, Position position, BooleanSupplier isGone) {
+    private record Processed(Write write, Position position, BooleanSupplier isGone, @Nullable Object worker) {
         boolean isLost() {
             return !position.equals(write.position);
         }
@@ -24,6 +26,10 @@ public final class TeamLosses {
     private final ClientHistory history;
     private final int groupShard;
     private final List<Processed> beforeTold = new ArrayList<>();
+
+    /** By HTTP worker, how many changes the team had processed at its first answer after a rollback. */
+    private final Map<Object, Integer> firstHeardAt = new HashMap<>();
+
     private boolean told;
 
     public TeamLosses(ClientHistory history, int groupShard) {
@@ -32,8 +38,20 @@ public final class TeamLosses {
     }
 
     public void onProcessed(Write write, Position position, BooleanSupplier isGone) {
+        onProcessed(write, position, isGone, null);
+    }
+
+    /** The same for an HTTP worker, of which the cluster hears only with its requests. */
+    public void onProcessed(Write write, Position position, BooleanSupplier isGone, @Nullable Object worker) {
         if (!told) {
-            beforeTold.add(new Processed(write, position, isGone));
+            beforeTold.add(new Processed(write, position, isGone, worker));
+        }
+    }
+
+    /** An HTTP worker has got an answer. */
+    public void onAnswered(Object worker) {
+        if (wasRolledBack()) {
+            firstHeardAt.putIfAbsent(worker, beforeTold.size());
         }
     }
 
@@ -62,20 +80,31 @@ public final class TeamLosses {
 
     void verify(String team) {
         Loss loss = history.loss();
-        Map<Long, Write> lostByPartition = new HashMap<>();
-        for (Processed each : beforeTold) {
-            Write lost = lostByPartition.get(each.write.partition);
-            require(
-                    loss == null || lost == null || !loss.isSentAfterLossOf(lost, each.write),
-                    "A team processed a newer change on top of a lost one",
-                    team,
-                    String.valueOf(lost),
-                    each.write);
+        Map<Long, Map<@Nullable Object, Write>> lostByPartition = new HashMap<>();
+        for (int i = 0; i < beforeTold.size(); i++) {
+            Processed each = beforeTold.get(i);
+            Map<@Nullable Object, Write> lostByWorker =
+                    lostByPartition.computeIfAbsent(each.write.partition, first -> new LinkedHashMap<>());
+            for (var lost : lostByWorker.entrySet()) {
+                require(
+                        loss == null
+                                || !loss.isSentAfterLossOf(lost.getValue(), each.write)
+                                || (wasUnheard(lost.getKey(), i) && lost.getKey() != each.worker),
+                        "A team processed a newer change on top of a lost one",
+                        team,
+                        lost.getValue(),
+                        each.write);
+            }
             if (needsANotice(each)) {
-                lostByPartition.put(each.write.partition, each.write);
+                lostByWorker.put(each.worker, each.write);
             }
         }
         require(!isOwedANotice(), "A team was never told that changes which it processed are lost", team);
+    }
+
+    /** After a rollback only that worker has any trace of what was lost. */
+    private boolean wasUnheard(@Nullable Object worker, int processed) {
+        return wasRolledBack() && worker != null && firstHeardAt.getOrDefault(worker, Integer.MAX_VALUE) > processed;
     }
 
     private boolean needsANotice(Processed each) {
