@@ -188,6 +188,51 @@ final class FrontendTokenTest {
         assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
     }
 
+    @ExpectedToFail
+    void aNodeThatIsCutOffGivesARevokedTokenNoStatus() {
+        String secret = world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.READ, "*"))));
+        world.runFor(Duration.ofSeconds(1));
+        world.network().cut("node2", "node0");
+        world.network().cut("node2", "node1");
+        var revoked = admin.tokens().revoke("leaver");
+        world.runFor(Duration.ofSeconds(70));
+        assertThat(revoked).isCompleted();
+
+        SimHost leaver = world.host("leaver");
+        world.network().cut("leaver", "node0");
+        world.network().cut("leaver", "node1");
+        var status = BraidClient.builder()
+                .servers(SimNode.addressOf(2))
+                .token(secret)
+                .loop(leaver.loop(), leaver.network())
+                .build()
+                .admin()
+                .status();
+        world.runUntil(status::isDone);
+
+        assertThat(status).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+    }
+
+    @ExpectedToFail
+    void theIdsOfVisibleTablesSayNothingOfHiddenOnes() {
+        int before = world.await(admin.admin().createTable("own-first", 1)).id();
+        int after = world.await(admin.admin().createTable("own-second", 1)).id();
+        IntStream.range(0, 5).forEach(i -> world.await(admin.admin().createTable("hidden" + i, 1)));
+        world.await(admin.admin().createTable("own-third", 1));
+        String secret = world.await(admin.tokens().create("team", "team", List.of(new Right(Right.Level.READ, "own-*"))));
+        world.runFor(Duration.ofSeconds(1));
+
+        int last = world.await(BraidClient.builder()
+                        .servers(SimNode.addressOf(1))
+                        .token(secret)
+                        .loop(host.loop(), host.network())
+                        .build()
+                        .describe("own-third"))
+                .id();
+
+        assertThat((last - after) - (after - before)).as(ExpectedToFail.SYMPTOM).isNotEqualTo(5);
+    }
+
     @Test
     void aHiddenFeedsNumberIsRefusedLikeOneThatIsNotInUse() {
         int hidden = world.await(admin.admin().createTable("wages", 1)).id();

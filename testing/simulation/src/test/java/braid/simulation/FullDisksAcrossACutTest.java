@@ -21,6 +21,29 @@ class FullDisksAcrossACutTest extends Story {
     @ParameterizedTest
     @MethodSource("seeds")
     void aLimitThatOneFileSatisfiesTakesJustOne(int seed) {
+        List<String> files = limitTheSizeAndCutALink(seed);
+        network.heal();
+        pass(30);
+
+        for (SimNode node : cluster.nodes) {
+            assertThat(node.host.disk().list("history.")).filteredOn(files::contains).hasSize(files.size() - 1);
+        }
+    }
+
+    @ExpectedToFail
+    void aLimitFreesRoomWhileTheLinkIsCut() {
+        start(3, 1, 1, 1); // Each draw has a cluster of its own.
+        for (int seed = 0; seed < 60; seed++) {
+            FullDisksAcrossACutTest draw = new FullDisksAcrossACutTest();
+            List<String> files = draw.limitTheSizeAndCutALink(seed);
+            assertThat(draw.cluster.nodes)
+                    .as(ExpectedToFail.SYMPTOM)
+                    .anyMatch(node -> !node.host.disk().list("history.").containsAll(files));
+        }
+    }
+
+    /** Returns the history files that there were, one for each shard. */
+    private List<String> limitTheSizeAndCutALink(int seed) {
         RandomGenerator random = new SplittableRandom(seed);
         int shards = random.nextInt(2, 4);
         start(new Plan(3, shards, Policy.DEFAULT, tuning(4_096, 64, 1_024, 64 << 10)), 30, 1);
@@ -50,14 +73,7 @@ class FullDisksAcrossACutTest extends Story {
         int link = random.nextInt(3);
         network.cut(node(link).name(), node((link + 1) % 3).name());
         pass(30);
-        network.heal();
-        pass(30);
-
-        for (SimNode node : cluster.nodes) {
-            assertThat(node.host.disk().list("history."))
-                    .filteredOn(files::contains)
-                    .hasSize(shards - 1);
-        }
+        return files;
     }
 
     private void writeKilobytes(int shard, int count) {

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.ArrayList;
 import static braid.simulation.StockHash.CUSTOM;
 import static braid.simulation.StockHash.JAVA;
 import static braid.simulation.StockHash.LIBRDKAFKA;
@@ -136,6 +137,24 @@ final class PartitionersTest extends Story {
         assertRefused(
                 ErrorCode.INVALID_ARGUMENT,
                 () -> world.await(cluster.operator.admin().setPartitioner("changes", Partitioner.ANY)));
+    }
+
+    /** sarama does not give the numbers of a refused batch to the next one. */
+    @ExpectedToFail
+    void anIdempotentProducerGoesOnAfterABatchThatDidNotFitThePartitioner() {
+        declare(Partitioner.MURMUR2);
+        HandProducer producer = new HandProducer(cluster, Library.SARAMA.software, 0);
+        String good = CONTESTED.get(0);
+        int partition = JAVA.partitionOf(good, PARTITIONS);
+        String bad = KEYS.stream().filter(key -> JAVA.partitionOf(key, PARTITIONS) != partition).findFirst().orElseThrow();
+        List<Errors> answers = new ArrayList<>();
+        for (String key : List.of(good, bad, good)) {
+            var batch = producer.numbered(0, answers.size(), HandProducer.record(1, key, "value"));
+            answers.add(Errors.forCode(world.await(producer.send(HandProducer.to(topic, partition, batch))).errorCode()));
+        }
+
+        assertThat(answers).startsWith(NONE, INVALID_RECORD);
+        assertThat(answers.get(2)).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     }
 
     @Test

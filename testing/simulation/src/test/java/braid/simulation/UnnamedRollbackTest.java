@@ -88,6 +88,21 @@ final class UnnamedRollbackTest extends Story {
         assertThat(read(ReadOptions.feed("orders").untilNow())).as(SYMPTOM).hasSize(1);
     }
 
+    @ExpectedToFail
+    void aTeamIsToldThoughTheWorkerThatProcessedALostChangeIsSilent() {
+        start(3, 2, 20, 1);
+        String silent = http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\",\"session\":\"2s\"}").required("worker").asText();
+        var snapshot = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        processAChange(silent);
+        rollBack(snapshot);
+        put("newer");
+        pass(10);
+
+        JsonNode page = readAs(newWorker());
+
+        assertThat(page.path("changes")).as(SYMPTOM).isEmpty();
+    }
+
     private String newWriter() {
         return writerIn(http.call("POST /v1/tables/orders/writers", ""));
     }
