@@ -52,12 +52,7 @@ Each applies only once a shard has ended in the run (`ClientHistory.hasMoves`), 
 | `CopiedSource` | The last changes are written once the last reader has passed the moves. | Passing them can take longer than a retention of 1 s (seed 5070), and the reader is then rightly told that it has expired. |
 | `DisturbedRecovery` | The operator repeats the recovery while lost successors turn up. No founding shard may be among them. | A recovered catalog learns of them only from the shards. |
 
-A second reader found no check looser without moves, and these faults with them. **They are not mended yet.**
-
-- `Loss.mayBeInherited` and `ClientHistory.mayLackNumbers` ask whether a shard has ended by now, not whether it had when it lost the write. So they also excuse a gap
-  where the shard was moved after its loss, or after a restore, though no successor counted those writes. `mayLackNumbers` needs no lost write, and has no bound.
-  The remedy: let `Loss` note which shards had ended or were in a decided move, and excuse only those.
-- No random run has both a loss and a retired shard, since disasters come only in runs that trim nothing.
+A second reader found no check looser without moves, and two faults with them, which were [mended later](losses-and-retired-shards.md).
 
 ## What the random runs found
 
@@ -68,7 +63,7 @@ A second reader found no check looser without moves, and these faults with them.
 | 692 | The controller never came to rest. | The evening out of shards and the repair of replicas undid each other. | Mended in the controller. |
 | 5382 | An idle stream's cursor expired in vain. | A successor that had trimmed only another table kept a note of inherited changes. The pruner passed it over, so the note fell behind the layouts and became a floor for all streams. | The pruner asks every successor (`PruningAcrossMovesTest`). |
 | 5475 | One replica never erased a table's expired or dropped changes. **This needs no move.** | While it copied a checkpoint, its own log sealed a window of a file that the copy had ended. The inventory then took the file for unended until a restart, and only ended files are rewritten. | Such files are read anew when the checkpoint is installed (`DamageTest`). |
-| 725 | A kafka-go member with a session of 2 s was expelled again and again. No answer was wrong. | The check of its eight offsets took longer than its session, on a slow network. Ended shards add round trips to each lookup. | **Open.** |
+| 725 | A kafka-go member with a session of 2 s was expelled again and again. No answer was wrong. | The check of its eight offsets took longer than its session, on a slow network. Ended shards add round trips to each lookup. | The simulated member [was wrong](losses-and-retired-shards.md#seeds). |
 
 ## On real nodes
 

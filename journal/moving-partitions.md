@@ -101,6 +101,4 @@ In runs with moves and trims, `CopiedSource`'s last reader now starts at the lat
 - A recovery of the catalog can turn up successors that are stuck too, and must then be run again.
 - Once its predecessors are retired, a successor cannot tell which streams had the changes that it inherited. If old layouts are then dropped, an idle stream's reader
   can be told of removed changes in vain. Nothing is skipped. Seed 1510028 of 2f8519b1, with `-Dbraid.moves=true`, fails on this, and the check was left as it is.
-- No random run has both a loss and a retired shard, since a run has a disaster only if nothing is trimmed.
-- The checks excuse a gap if the shard has ended by the end of the run, and not only if it had when it lost the write. With no gap excused after a restore,
-  seeds 3000 to 3149 of a9128433 passed with moves. That stricter form is not in the code.
+- [Losses with retired shards](losses-and-retired-shards.md) has what the random runs found once they had both.
