@@ -5,6 +5,7 @@ import braid.model.BraidException;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
@@ -16,15 +17,24 @@ import java.util.List;
 
 /** The pages of a view, relayed from a replica of its home shard, which may be this very node. */
 final class Upstream extends IncomingSubscription implements PageSource {
+    /** Readers that are further behind share one merger among all relays, so that their history is read once. */
+    private static final long LIVE_MILLIS = 1_500;
+
+    private final Crowd clients;
     private final View view;
     private final Sink sink;
     private Position position;
     private Lineage lineage;
+
+    /** Whether it has caught up, on a relay that serves a crowd. */
+    private boolean worthOwnMerger;
+
     private int reportedReaders;
     private List<String> shortcut = List.of();
 
     Upstream(
             IncomingSubscriptions incomingSubscriptions,
+            Crowd clients,
             int home,
             View view,
             Position after,
@@ -35,12 +45,20 @@ final class Upstream extends IncomingSubscription implements PageSource {
         this.position = after;
         this.lineage = lineage;
         this.sink = sink;
+        this.clients = clients;
+        this.worthOwnMerger = isWorthOwnMerger();
     }
 
     void onPage(Page page) {
         received(page.weight());
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
+        if (worthOwnMerger != isWorthOwnMerger()) {
+            worthOwnMerger = !worthOwnMerger;
+            if (context().relaysMayMerge(view.stream())) {
+                chooseAgain();
+            }
+        }
         sink.onPage(page);
     }
 
@@ -77,7 +95,18 @@ final class Upstream extends IncomingSubscription implements PageSource {
 
     @Override
     protected int firstChoice(NodeContext context, List<Integer> replicas) {
+        if (worthOwnMerger
+                && context.relaysMayMerge(view.stream())
+                && !context.catalog().isAvoided(context.self())) {
+            return Math.max(0, replicas.indexOf(context.self()));
+        }
         return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
+    }
+
+    /** A stream that has once caught up stays so, since a quiet one falls behind the clock. */
+    private boolean isWorthOwnMerger() {
+        return clients.isLarge()
+                && (worthOwnMerger || context().stampMillis() - Stamps.toMillis(position.stamp()) < LIVE_MILLIS);
     }
 
     @Override
