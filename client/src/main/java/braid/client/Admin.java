@@ -492,7 +492,9 @@ public final class Admin {
         // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be
         // refused.
         return previewAcceptNewGroups()
-                .thenCompose(doubt -> (lost.isEmpty() && fresh.isEmpty() ? named.get() : CompletableFuture.completedFuture(List.<String>of()))
+                .thenCompose(doubt -> (lost.isEmpty() && fresh.isEmpty()
+                                ? named.get()
+                                : CompletableFuture.completedFuture(List.<String>of()))
                         .thenCompose(before -> callIfWanted(new AcceptNewGroups(doubt.checksum())))
                         .thenCompose(accepted -> named.get())
                         .thenCompose(doubted -> Futures.all(doubted.stream()

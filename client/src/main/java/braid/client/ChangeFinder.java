@@ -1,6 +1,5 @@
 package braid.client;
 
-import java.util.function.Predicate;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -8,6 +7,7 @@ import braid.model.PartitionIds;
 import braid.model.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one change of a feed. */
@@ -51,7 +51,8 @@ final class ChangeFinder {
     }
 
     /** Gives the first change that passes a test, or null if there is none up to the present or a hand-off. */
-    static CompletableFuture<@Nullable Change> first(BraidClient client, ReadOptions options, Predicate<Change> isWanted) {
+    static CompletableFuture<@Nullable Change> first(
+            BraidClient client, ReadOptions options, Predicate<Change> isWanted) {
         return client.openReader(options.untilNow()).thenCompose(reader -> {
             ChangeFinder finder = new ChangeFinder(reader, isWanted);
             reader.onReady(finder::look);

@@ -1,12 +1,11 @@
 package braid.client;
 
-import braid.model.ErrorCode;
-import braid.link.Futures;
-import java.util.Objects;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.link.Futures;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
 import braid.model.Lineage;
@@ -25,6 +24,7 @@ import braid.protocol.Numbering;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -179,8 +179,11 @@ final class Skipper {
         return client.describe(deadLetters)
                 .thenCompose(table -> ChangeFinder.first(
                         client,
-                        ReadOptions.feed(deadLetters).partition(table.tables().get(0).partitionOf(key)),
-                        copy -> copy.headers().equals(headers) && copy.key().equals(key) && Objects.equals(copy.value(), value)))
+                        ReadOptions.feed(deadLetters)
+                                .partition(table.tables().get(0).partitionOf(key)),
+                        copy -> copy.headers().equals(headers)
+                                && copy.key().equals(key)
+                                && Objects.equals(copy.value(), value)))
                 .thenApply(Objects::nonNull)
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FORBIDDEN)
                         ? completedFuture(false)

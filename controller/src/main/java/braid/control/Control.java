@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.recovery.Succession;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.metadata.CatalogSync;
@@ -27,6 +26,7 @@ import braid.recovery.Restores;
 import braid.recovery.RivalCatalogCheck;
 import braid.recovery.ShardFinder;
 import braid.recovery.ShardRecovery;
+import braid.recovery.Succession;
 import braid.shard.MoveSteps;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +98,9 @@ public final class Control {
         new MoveSteps(context.loop(), catalog, context.leaders(), shards).start(context.dispatcher());
         long stayMicros = context.config().tuning().moves().endedStayMicros();
         new ShardRetirer(context.loop(), context.leaders(), catalog, editor, shards.replicas(), stayMicros).start();
-        new ReplicaAssigner(context, catalog, editor, surveyor, mover, leader -> Succession.isUnrecorded(catalog, leader)).start(shards);
+        new ReplicaAssigner(
+                        context, catalog, editor, surveyor, mover, leader -> Succession.isUnrecorded(catalog, leader))
+                .start(shards);
         if (context.config().tuning().moves().followLoad()) {
             new Balancer(context, catalog, editor, surveyor, mover, room).start(shards);
         }

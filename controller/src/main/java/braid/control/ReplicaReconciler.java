@@ -2,7 +2,6 @@ package braid.control;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.recovery.Succession;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.RangeMove;
@@ -18,6 +17,7 @@ import braid.placement.LeaderHandover;
 import braid.raft.FollowerView;
 import braid.raft.Members;
 import braid.raft.Role;
+import braid.recovery.Succession;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
@@ -131,7 +131,7 @@ final class ReplicaReconciler {
                 && holding != null
                 && (holding.isMoving() || !isAt(replica, holding.replicas()))
                 && !isBeingTakenOver(replica)
- && !Succession.isUnrecorded(catalog, replica);
+                && !Succession.isUnrecorded(catalog, replica);
     }
 
     private static boolean isAt(ReplicaStatus leader, List<Integer> nodes) {

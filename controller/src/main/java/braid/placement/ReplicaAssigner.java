@@ -1,6 +1,5 @@
 package braid.placement;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +74,12 @@ public final class ReplicaAssigner {
     private long planAgainAt = Long.MAX_VALUE;
 
     public ReplicaAssigner(
-            NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor, RangeMover mover, Predicate<ReplicaStatus> isRival) {
+            NodeContext context,
+            CatalogCopy catalog,
+            Editor editor,
+            Surveyor surveyor,
+            RangeMover mover,
+            Predicate<ReplicaStatus> isRival) {
         this.isRival = isRival;
         this.context = context;
         this.catalog = catalog;
@@ -125,7 +130,9 @@ public final class ReplicaAssigner {
     /** No copy gets past damage in a shard's only replica, so such a move must not keep other shards from their turn. */
     private boolean canBeCopied(int shard, Census census) {
         ReplicaStatus leader = census.leaderOf(shard);
-        return leader != null && !isRival.test(leader) && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
+        return leader != null
+                && !isRival.test(leader)
+                && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
     }
 
     private CompletableFuture<Boolean> isQuiet() {

@@ -145,8 +145,7 @@ public final class ShardRetirer {
     }
 
     private void retire(Draft draft, RangeMove move, long emptiedAt) {
-        if (!move.equals(catalog.get(RangeMove.DONE, move.id()))
-                || !isDue(move)) {
+        if (!move.equals(catalog.get(RangeMove.DONE, move.id())) || !isDue(move)) {
             return;
         }
         LOG.info("Retiring {}, of which retention has left nothing", Words.shards(move.ending()));

@@ -1,7 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol;
-import braid.testing.SimHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -18,12 +16,14 @@ import braid.model.Header;
 import braid.model.Limits;
 import braid.model.Partitioner;
 import braid.model.View;
+import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;

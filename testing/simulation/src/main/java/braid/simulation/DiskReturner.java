@@ -37,7 +37,8 @@ final class DiskReturner {
                 && cluster.shardIds()
                         .allMatch(shard -> is(ReplicaStatus::trusted, node, shard)
                                 || cluster.replicasOf(shard).stream()
-                                        .noneMatch(other -> is(status -> status.members().isVoter(node.id()), other, shard)));
+                                        .noneMatch(other ->
+                                                is(status -> status.members().isVoter(node.id()), other, shard)));
     }
 
     /** Is called before a node's disk is emptied, damaged or rolled back, which can take a replica away too. */

@@ -4,12 +4,12 @@ import static braid.model.Invariants.check;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 
 import braid.client.Admin;
+import braid.link.Futures;
 import braid.model.Feed;
 import braid.model.Table;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import braid.testing.World;
-import braid.link.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +67,8 @@ final class ExpiryAfterLoss {
         cluster.history.allowTrimsByTable();
         Table first = cluster.pick(feed.tables());
         log.accept("trimming " + first.name());
-        order(() -> admin.previewRetention(first.name(), RETENTION.toMillis(), null).thenCompose(admin::changeRetention));
+        order(() ->
+                admin.previewRetention(first.name(), RETENTION.toMillis(), null).thenCompose(admin::changeRetention));
         carryOn(stayMicros / 2);
         log.accept("trimming all tables");
         order(() -> admin.previewSettings(RETENTION, 0L, null).thenCompose(admin::changeSettings));
@@ -86,7 +87,10 @@ final class ExpiryAfterLoss {
     private void carryOn(long micros) {
         for (int round = 0; round < ROUNDS_OF_A_STAY; round++) {
             for (int i = 0; i < 10; i++) {
-                writer.write(cluster.pick(feed.tables().subList(0, 2)), "wh" + cluster.random().nextInt(20) + "/late", "value");
+                writer.write(
+                        cluster.pick(feed.tables().subList(0, 2)),
+                        "wh" + cluster.random().nextInt(20) + "/late",
+                        "value");
             }
             if (cluster.random().nextInt(ROUNDS_OF_A_STAY) == 0) {
                 moves.moveSome();
@@ -113,14 +117,28 @@ final class ExpiryAfterLoss {
     private SimKafkaConsumer consume(int partition, long offset) {
         SimKafkaConsumer[] own = new SimKafkaConsumer[1];
         own[0] = new SimKafkaConsumer(
-                cluster, host, feed, partition, offset, write -> onRecord(write, new Place(partition, own[0].offset() - 1)));
+                cluster,
+                host,
+                feed,
+                partition,
+                offset,
+                write -> onRecord(write, new Place(partition, own[0].offset() - 1)));
         return own[0];
     }
 
     private void onRecord(Write write, Place place) {
         Place before = places.putIfAbsent(write, place);
-        check(before == null || before.equals(place), "A record has got another offset", write, String.valueOf(before), place);
-        check(records.computeIfAbsent(place, first -> write) == write, "An offset has got another record", write, place);
+        check(
+                before == null || before.equals(place),
+                "A record has got another offset",
+                write,
+                String.valueOf(before),
+                place);
+        check(
+                records.computeIfAbsent(place, first -> write) == write,
+                "An offset has got another record",
+                write,
+                place);
         if (before == null) {
             known.add(place);
         }
@@ -130,7 +148,8 @@ final class ExpiryAfterLoss {
         for (SimKafkaConsumer consumer : consumers) {
             cluster.await(
                     "a Kafka consumer to catch up",
-                    () -> consumer.isStopped() || consumer.reading.isCaughtUp(cluster.feed(feed.id()), consumer.offset()),
+                    () -> consumer.isStopped()
+                            || consumer.reading.isCaughtUp(cluster.feed(feed.id()), consumer.offset()),
                     consumer::toString);
             check(!consumer.isStopped() || cluster.plan.trims(), "An offset from after the loss was refused", consumer);
             consumer.stop();
@@ -138,6 +157,9 @@ final class ExpiryAfterLoss {
     }
 
     private void order(Supplier<CompletableFuture<?>> command) {
-        world.await(Futures.retrying(cluster.operatorHost.loop(), PATIENCE_MICROS, () -> command.get().thenRun(() -> {})));
+        world.await(Futures.retrying(
+                cluster.operatorHost.loop(),
+                PATIENCE_MICROS,
+                () -> command.get().thenRun(() -> {})));
     }
 }

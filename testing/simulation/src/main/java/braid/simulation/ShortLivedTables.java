@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.PartitionSet;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -17,6 +16,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.PartitionSet;
 import braid.model.Table;
 import braid.model.TableRetention;
 import braid.testing.SimHost;
@@ -259,7 +259,11 @@ final class ShortLivedTables implements Readers {
     private boolean hasUntrimmedClicks(SimNode node, int shard) {
         PartitionSet clicks = PartitionSet.ofTables(mixed.tables().get(0).id());
         return !retention.limitsSize()
-                && SimCluster.shardOn(node, shard).logs().retainedTables(clicks).findAny().isPresent();
+                && SimCluster.shardOn(node, shard)
+                        .logs()
+                        .retainedTables(clicks)
+                        .findAny()
+                        .isPresent();
     }
 
     private long slotOf(Change change) {

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.shard.Registers;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import braid.model.Stamps;
 import braid.model.Table;
 import braid.node.Node;
 import braid.replication.ReplicaStatus;
+import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.simulation.check.ClientHistory;
@@ -262,7 +262,8 @@ final class SimCluster {
 
     /** From now on the checks allow for a shorter retention, which the caller sets. */
     void expectRetention(Duration retention) {
-        plan = new Plan(plan.nodes, plan.shards, new Policy(retention, 0, plan.policy.replaceAfter()), plan.tuning, plan.zones);
+        plan = new Plan(
+                plan.nodes, plan.shards, new Policy(retention, 0, plan.policy.replaceAfter()), plan.tuning, plan.zones);
     }
 
     /** Returns how many of the first writes are older than the retention, whatever any clock says. */

@@ -190,7 +190,8 @@ final class FrontendTokenTest {
 
     @ExpectedToFail
     void aNodeThatIsCutOffGivesARevokedTokenNoStatus() {
-        String secret = world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.READ, "*"))));
+        String secret =
+                world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.READ, "*"))));
         world.runFor(Duration.ofSeconds(1));
         world.network().cut("node2", "node0");
         world.network().cut("node2", "node1");
@@ -219,7 +220,8 @@ final class FrontendTokenTest {
         int after = world.await(admin.admin().createTable("own-second", 1)).id();
         IntStream.range(0, 5).forEach(i -> world.await(admin.admin().createTable("hidden" + i, 1)));
         world.await(admin.admin().createTable("own-third", 1));
-        String secret = world.await(admin.tokens().create("team", "team", List.of(new Right(Right.Level.READ, "own-*"))));
+        String secret =
+                world.await(admin.tokens().create("team", "team", List.of(new Right(Right.Level.READ, "own-*"))));
         world.runFor(Duration.ofSeconds(1));
 
         int last = world.await(BraidClient.builder()

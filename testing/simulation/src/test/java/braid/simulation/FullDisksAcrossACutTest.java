@@ -26,7 +26,9 @@ class FullDisksAcrossACutTest extends Story {
         pass(30);
 
         for (SimNode node : cluster.nodes) {
-            assertThat(node.host.disk().list("history.")).filteredOn(files::contains).hasSize(files.size() - 1);
+            assertThat(node.host.disk().list("history."))
+                    .filteredOn(files::contains)
+                    .hasSize(files.size() - 1);
         }
     }
 

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.config.NodeConfig.Policy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -17,6 +16,7 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.compaction.Compaction;
 import braid.compaction.CompactionProtocol;
+import braid.config.NodeConfig.Policy;
 import braid.latest.ValueFile;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -389,7 +389,12 @@ final class LatestValuesTest extends Story {
         pass(1);
         survivor.host.kill();
         pass(2);
-        Cursor row = read(ReadOptions.feed("orders").wholeFeed().from(Start.snapshot()).untilNow()).get(0).cursor();
+        Cursor row = read(ReadOptions.feed("orders")
+                        .wholeFeed()
+                        .from(Start.snapshot())
+                        .untilNow())
+                .get(0)
+                .cursor();
         cluster.replicasOf(lost).forEach(node -> node.host.kill());
         survivor.restart();
         pass(4);
@@ -399,7 +404,9 @@ final class LatestValuesTest extends Story {
         network.intercept((from, to, envelope, wire) ->
                 wire.accept(envelope, envelope.message() instanceof MoveProtocol.ReadCursorEpoch ? 300_000 : 0));
 
-        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("orders").from(Start.after(row)).untilNow()));
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(ReadOptions.feed("orders").from(Start.after(row)).untilNow()));
     }
 
     @Test

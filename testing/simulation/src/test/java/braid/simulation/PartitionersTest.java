@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.ArrayList;
 import static braid.simulation.StockHash.CUSTOM;
 import static braid.simulation.StockHash.JAVA;
 import static braid.simulation.StockHash.LIBRDKAFKA;
@@ -18,6 +17,7 @@ import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.simulation.SimKafkaProducer.Library;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -146,11 +146,15 @@ final class PartitionersTest extends Story {
         HandProducer producer = new HandProducer(cluster, Library.SARAMA.software, 0);
         String good = CONTESTED.get(0);
         int partition = JAVA.partitionOf(good, PARTITIONS);
-        String bad = KEYS.stream().filter(key -> JAVA.partitionOf(key, PARTITIONS) != partition).findFirst().orElseThrow();
+        String bad = KEYS.stream()
+                .filter(key -> JAVA.partitionOf(key, PARTITIONS) != partition)
+                .findFirst()
+                .orElseThrow();
         List<Errors> answers = new ArrayList<>();
         for (String key : List.of(good, bad, good)) {
             var batch = producer.numbered(0, answers.size(), HandProducer.record(1, key, "value"));
-            answers.add(Errors.forCode(world.await(producer.send(HandProducer.to(topic, partition, batch))).errorCode()));
+            answers.add(Errors.forCode(world.await(producer.send(HandProducer.to(topic, partition, batch)))
+                    .errorCode()));
         }
 
         assertThat(answers).startsWith(NONE, INVALID_RECORD);

@@ -1,22 +1,22 @@
 package braid.simulation;
 
-import braid.client.Start;
-import braid.client.ReadOptions;
-import braid.model.ErrorCode;
-import braid.model.Cursor;
-import braid.testing.SimDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove.Successor;
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.ShardMap;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
+import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,8 @@ class RetiredLossTest extends Story {
         world.await(cluster.operator.writer().put("orders", keyIn(0), "kept"));
         List<SimDisk.Image> copies = backUp();
         world.await(cluster.operator.writer().put("orders", keyIn(0), "lost"));
-        Cursor lost = read(ReadOptions.feed("orders").wholeFeed().untilNow()).get(1).cursor();
+        Cursor lost =
+                read(ReadOptions.feed("orders").wholeFeed().untilNow()).get(1).cursor();
         cluster.nodes.forEach(node -> node.host.crash());
         for (SimNode node : cluster.nodes) {
             node.host.disk().restore(copies.get(node.id()));
@@ -71,7 +72,9 @@ class RetiredLossTest extends Story {
 
         pass(2 * STAY_SECONDS);
 
-        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(ReadOptions.feed("orders").from(Start.after(lost)).untilNow()));
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(ReadOptions.feed("orders").from(Start.after(lost)).untilNow()));
     }
 
     private void startWithTwoShards() {

@@ -91,8 +91,11 @@ final class UnnamedRollbackTest extends Story {
     @ExpectedToFail
     void aTeamIsToldThoughTheWorkerThatProcessedALostChangeIsSilent() {
         start(3, 2, 20, 1);
-        String silent = http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\",\"session\":\"2s\"}").required("worker").asText();
-        var snapshot = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        String silent = http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\",\"session\":\"2s\"}")
+                .required("worker")
+                .asText();
+        var snapshot =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         processAChange(silent);
         rollBack(snapshot);
         put("newer");

@@ -1,6 +1,5 @@
 package braid.simulation.check;
 
-import java.util.BitSet;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Cursor;
@@ -13,6 +12,7 @@ import braid.model.Table;
 import braid.model.View;
 import braid.wire.Bytes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package braid.simulation.check;
 
-import braid.model.ShardRange;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Owners;
 import braid.model.Position;
+import braid.model.ShardRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -118,7 +118,9 @@ public final class Loss {
     /** Returns whether a shard had ended before a recovery cut its log. A restore takes the successors back too, and so leaves no gap. */
     boolean mayHaveLostItsMiddle(int shard) {
         ShardRange range = history.shards().range(shard);
-        return endedBeforeRecovery.get(shard) && range != null && keptByShard.getOrDefault(shard, range.until()) < range.until();
+        return endedBeforeRecovery.get(shard)
+                && range != null
+                && keptByShard.getOrDefault(shard, range.until()) < range.until();
     }
 
     boolean hasEndedBefore(long moment) {

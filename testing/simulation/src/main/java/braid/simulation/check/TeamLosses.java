@@ -1,15 +1,15 @@
 package braid.simulation.check;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a team which has processed a lost change is told, and before it processes a newer one of that partition. That holds also
@@ -17,7 +17,11 @@ import java.util.function.BooleanSupplier;
  */
 public final class TeamLosses {
     /** {@code isGone} says whether the worker has since died, left or been fenced. */
-    private record Processed(Write write, Position position, BooleanSupplier isGone, @Nullable Object worker) {
+    private record Processed(
+            Write write,
+            Position position,
+            BooleanSupplier isGone,
+            @Nullable Object worker) {
         boolean isLost() {
             return !position.equals(write.position);
         }
