@@ -247,7 +247,7 @@ final class SimKafkaMember {
                 if (!lookups.isDone()) {
                     SimKafkaClient other = new SimKafkaClient(cluster, host);
                     var unused = beatingUntil(lookups);
-                    var unheard = heartbeatBy(other).whenComplete((done, refusal) -> other.close());
+                    var unusedAnswer = heartbeatBy(other).whenComplete((done, refusal) -> other.close());
                 }
             });
         }
