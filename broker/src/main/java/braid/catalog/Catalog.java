@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import braid.model.KafkaFormat;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -198,6 +199,9 @@ public interface Catalog {
 
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
+
+    /** Returns by id the formats of the feeds that have their own. The map never changes. */
+    Map<Integer, KafkaFormat> kafkaFormats();
 
     /** Returns how many partitions the tables have, with those of dropped tables. */
     long partitions();

@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import braid.model.KafkaFormat;
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -85,6 +86,7 @@ public final class CatalogCopy implements Catalog {
 
     private final KnownDates dates = new KnownDates();
     private Tables tables = Tables.NONE;
+    private Map<Integer, KafkaFormat> kafkaFormats = Map.of();
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
@@ -287,6 +289,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public Map<Integer, Feed> tables() {
         return tables;
+    }
+
+    @Override
+    public Map<Integer, KafkaFormat> kafkaFormats() {
+        return kafkaFormats;
     }
 
     @Override
@@ -611,6 +618,7 @@ public final class CatalogCopy implements Catalog {
         facts.clear();
         List.of(members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
         tables = Tables.NONE;
+        kafkaFormats = Map.of();
         rules = null;
         droppedTables = null;
         slow = Set.of();
@@ -695,6 +703,12 @@ public final class CatalogCopy implements Catalog {
             Feed feed = definition.feed().withLayouts(layoutsOf(id, decoded));
             feedsById.put(id, feed);
             feedsByName.put(feed.name(), feed);
+        }
+        Feed indexed = feedsById.get(id);
+        KafkaFormat format = indexed == null ? null : indexed.ownFormat();
+        if (!Objects.equals(format, kafkaFormats.get(id))) {
+            kafkaFormats = new HashMap<>(kafkaFormats);
+            kafkaFormats.compute(id, (same, before) -> format);
         }
         if (id <= Limits.TABLES) {
             tables = tables.with(id, feedsById.get(id));

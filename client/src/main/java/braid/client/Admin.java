@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.protocol.AdminProtocol.SetKafkaFormat;
+import braid.model.KafkaFormat;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -291,6 +293,11 @@ public final class Admin {
     /** Says what Kafka consumers of a table or feed are owed when they start at the earliest offset, and returns the feed. */
     public CompletableFuture<Feed> setEarliest(String feed, Earliest earliest) {
         return once(ticket -> new SetEarliest(ticket, feed, earliest)).thenApply(Created::feed);
+    }
+
+    /** Says how Kafka consumers get the records of a table or feed, and returns the feed. What is null stays as it is. */
+    public CompletableFuture<Feed> setKafkaFormat(String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) {
+        return once(ticket -> new SetKafkaFormat(ticket, feed, compression, headers)).thenApply(Created::feed);
     }
 
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */

@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.protocol.AdminProtocol.SetKafkaFormat;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
-/** Keeps in the catalog where a table's Kafka producers may put a key, whether a feed has a topic, and what its earliest offset gives. */
+/** Keeps in the catalog where a table's Kafka producers may put a key, whether a feed has a topic, what its earliest offset gives, and in what format. */
 final class TopicRules {
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -64,6 +65,13 @@ final class TopicRules {
                         request.ticket(),
                         request.feed(),
                         feed -> withoutPrefixes(feed).withEarliest(request.earliest())));
+        editor.serve(
+                SetKafkaFormat.class,
+                request -> order(
+                        request.ticket(),
+                        request.feed(),
+                        feed -> withoutPrefixes(feed)
+                                .withKafkaFormat(feed.kafkaFormat().with(request.compression(), request.headers()))));
         editor.serve(ProposePartitioner.class, this::narrow);
     }
 

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyRule that of a table's Kafka producers. Null in other feeds, in a hashed table whose partitioner is {@code AUTO}, and
  *     in a pinned table of an earlier release until its first key
  * @param isWithheld whether it has no Kafka topic, because a key's partition would differ from that in other topics of its size
+ * @param ownFormat null unless its {@link #kafkaFormat} has been set
  */
 public record Feed(
         int id,
@@ -46,7 +47,8 @@ public record Feed(
         List<Horizon> horizons,
         Earliest earliest,
         @Nullable KeyRule keyRule,
-        boolean isWithheld) {
+        boolean isWithheld,
+        @Nullable KafkaFormat ownFormat) {
 
     /** What Kafka allows in a topic's name, less what a command line would take for an option. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
@@ -110,7 +112,7 @@ public record Feed(
                 List.of(),
                 Earliest.YOUNG,
                 null,
-                false);
+                false, null);
     }
 
     public Feed withLayouts(List<Layout> others) {
@@ -127,7 +129,7 @@ public record Feed(
                 horizons,
                 earliest,
                 keyRule,
-                isWithheld);
+                isWithheld, ownFormat);
     }
 
     /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
@@ -145,7 +147,7 @@ public record Feed(
                 horizons,
                 earliest,
                 keyRule,
-                isWithheld);
+                isWithheld, ownFormat);
     }
 
     public Feed withHorizons(long newOldestKept, List<Horizon> others) {
@@ -162,7 +164,7 @@ public record Feed(
                 others,
                 earliest,
                 keyRule,
-                isWithheld);
+                isWithheld, ownFormat);
     }
 
     public Feed withEarliest(Earliest other) {
@@ -179,7 +181,15 @@ public record Feed(
                 horizons,
                 other,
                 keyRule,
-                isWithheld);
+                isWithheld, ownFormat);
+    }
+
+    public KafkaFormat kafkaFormat() {
+        return ownFormat == null ? KafkaFormat.DEFAULT : ownFormat;
+    }
+
+    public Feed withKafkaFormat(KafkaFormat format) {
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, earliest, keyRule, isWithheld, format);
     }
 
     public Feed withKafkaRules(@Nullable KeyRule rule, boolean withheld) {
@@ -196,7 +206,7 @@ public record Feed(
                 horizons,
                 earliest,
                 rule,
-                withheld);
+                withheld, ownFormat);
     }
 
     /** Returns whether Kafka clients can use this feed. */

@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.model.KafkaFormat;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
@@ -88,6 +89,10 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     @Tag(1081)
     public record SetEarliest(long ticket, String feed, Earliest earliest) implements Request<Created> {}
+
+    /** Changes those parts of a feed's {@link KafkaFormat} that are given. */
+    @Tag(1735)
+    public record SetKafkaFormat(long ticket, String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) implements Request<Created> {}
 
     /** Gives a feed a new layout, or with {@code preview} only says what that would be. */
     @Tag(128)

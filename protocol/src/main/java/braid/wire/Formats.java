@@ -34,7 +34,7 @@ final class Formats {
             return new Plain(0L, (out, value) -> out.writeSigned((Long) value), ByteReader::readSigned);
         } else if (type == int.class || type == Integer.class) {
             return new Plain(0, (out, value) -> out.writeSigned((Integer) value), ByteReader::readInt);
-        } else if (type == boolean.class) {
+        } else if (type == boolean.class || type == Boolean.class) {
             return new Plain(false, (out, value) -> out.writeByte((Boolean) value ? 1 : 0), in -> in.readByte() != 0);
         } else if (type == Bytes.class) {
             return new Plain(Bytes.EMPTY, (out, value) -> out.writeSized((Bytes) value), ByteReader::readSized);

@@ -174,14 +174,13 @@ final class AdminRoutes {
     }
 
     private static void setFeed(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "earliest", "unaligned");
-        exchange.reply(
-                OK,
-                FeedView.set(
-                        admin(exchange),
-                        exchange.name(),
-                        body.optionalText("earliest").orElse(null),
-                        body.flag("unaligned")));
+        Body body = new Body(exchange, "earliest", "compression", "headers", "unaligned");
+        var rules = new FeedView.Rules(
+                body.optionalText("earliest").orElse(null),
+                body.optionalText("compression").orElse(null),
+                body.optionalFlag("headers").orElse(null),
+                body.flag("unaligned"));
+        exchange.reply(OK, rules.set(admin(exchange), exchange.name()));
     }
 
     private static void move(Exchange exchange) throws IOException {

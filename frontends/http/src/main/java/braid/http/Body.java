@@ -80,9 +80,11 @@ final class Body {
     }
 
     boolean flag(String name) {
-        return field(name, JsonNode::isBoolean, "true or false")
-                .map(JsonNode::asBoolean)
-                .orElse(false);
+        return optionalFlag(name).orElse(false);
+    }
+
+    Optional<Boolean> optionalFlag(String name) {
+        return field(name, JsonNode::isBoolean, "true or false").map(JsonNode::asBoolean);
     }
 
     List<String> texts(String name) {

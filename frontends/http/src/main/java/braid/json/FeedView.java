@@ -1,5 +1,8 @@
 package braid.json;
 
+import braid.model.KafkaFormat.Compression;
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
@@ -29,7 +32,9 @@ public record FeedView(
         int streams,
         long layout,
         String earliest,
-        boolean kafkaTopic) {
+        boolean kafkaTopic,
+        String compression,
+        boolean headers) {
     /** A feed with what each of its streams has now. */
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
         public static Detail of(Feed feed, ShardMap shards) {
@@ -65,16 +70,28 @@ public record FeedView(
         }
     }
 
-    /** Changes what is given of a feed's rules for Kafka clients. */
-    public static CompletableFuture<FeedView> set(
-            Admin admin, String name, @Nullable String earliest, boolean unaligned) {
-        if (earliest == null) {
-            require(unaligned, "Give 'earliest' or 'unaligned'.");
-            return admin.allowUnaligned(name).thenApply(FeedView::of);
+    /** Changes of a feed's rules for Kafka clients. What is null or false stays as it is. */
+    public record Rules(@Nullable String earliest, @Nullable String compression, @Nullable Boolean headers, boolean unaligned) {
+        public CompletableFuture<FeedView> set(Admin admin, String name) {
+            List<Supplier<CompletableFuture<Feed>>> steps = new ArrayList<>();
+            if (earliest != null) {
+                Earliest owed = Earliest.parse(earliest);
+                steps.add(() -> admin.setEarliest(name, owed));
+            }
+            if (compression != null || headers != null) {
+                Compression codec = compression == null ? null : Compression.parse(compression);
+                steps.add(() -> admin.setKafkaFormat(name, codec, headers));
+            }
+            if (unaligned) {
+                steps.add(() -> admin.allowUnaligned(name));
+            }
+            require(!steps.isEmpty(), "Give 'earliest', 'compression', 'headers' or 'unaligned'.");
+            CompletableFuture<Feed> changed = steps.remove(0).get();
+            for (Supplier<CompletableFuture<Feed>> step : steps) {
+                changed = changed.thenCompose(before -> step.get());
+            }
+            return changed.thenApply(FeedView::of);
         }
-        return admin.setEarliest(name, Earliest.parse(earliest))
-                .thenCompose(feed -> unaligned ? admin.allowUnaligned(name) : CompletableFuture.completedFuture(feed))
-                .thenApply(FeedView::of);
     }
 
     public static FeedView of(Feed feed) {
@@ -85,6 +102,8 @@ public record FeedView(
                 feed.streams(),
                 feed.layout().version(),
                 feed.earliest().word(),
-                feed.hasTopic());
+                feed.hasTopic(),
+                feed.kafkaFormat().compression().word(),
+                feed.kafkaFormat().hasHeaders());
     }
 }

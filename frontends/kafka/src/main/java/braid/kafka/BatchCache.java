@@ -130,9 +130,13 @@ final class BatchCache {
         due.add(fetch);
     }
 
-    /** Makes room only in a later turn, since a fetch borrows its batches until its reply is written. */
     void onEncoded(Chunk chunk) {
-        bytes += chunk.size() + CHUNK_OVERHEAD_BYTES;
+        onGrown(chunk.size() + CHUNK_OVERHEAD_BYTES);
+    }
+
+    /** Makes room only in a later turn, since a fetch borrows its batches until its reply is written. */
+    void onGrown(int more) {
+        bytes += more;
         if (bytes > room() && !shrinking) {
             shrinking = true;
             loop.execute(this::shrink);
@@ -140,8 +144,7 @@ final class BatchCache {
     }
 
     void release(Chunk chunk) {
-        bytes -= chunk.size() + CHUNK_OVERHEAD_BYTES;
-        chunk.bytes().release();
+        bytes -= chunk.release() + CHUNK_OVERHEAD_BYTES;
     }
 
     /** Counts a further filler of a partition, or returns false if it must wait for its turn. */

@@ -295,6 +295,7 @@ final class CacheFiller {
 
     /** Takes about one batch's worth of pages from the queue. */
     private void encode() {
+        encoder.use(partition.format());
         Chunk cached = partition.chunkAfter(position);
         long firstStamp = Stamps.NONE;
         for (long bytes = 0; bytes < CHUNK_BYTES && !queue.isEmpty(); ) {

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBuf;
 import braid.model.BraidException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,33 +10,57 @@ import org.apache.kafka.common.record.internal.RecordsSend;
 
 /** One partition's share of a fetch. It only borrows from the cache, so it must be written before the loop moves on. */
 final class Chunks implements BaseRecords {
-    final List<Chunk> all = new ArrayList<>(2);
+    final List<ByteBuf> all = new ArrayList<>(2);
 
     private final int maxBytes;
+    private final int maxPlainBytes;
     private final boolean takesAnyFirst;
+    private final BatchCodec.@Nullable Choice compression;
     private int bytes;
+    private int plainBytes;
+    private long end;
     private long expectedBytes;
     private boolean cutShort;
 
-    Chunks(int maxBytes, boolean takesAnyFirst) {
+    /** Makes one that takes nothing. */
+    Chunks() {
+        this(0, 0, false, null);
+    }
+
+    /** The first limit is the consumer's, on what is sent. The second is the node's, on what is encoded and compressed for that. */
+    Chunks(int maxBytes, int maxPlainBytes, boolean takesAnyFirst, BatchCodec.@Nullable Choice compression) {
         this.maxBytes = maxBytes;
+        this.maxPlainBytes = maxPlainBytes;
         this.takesAnyFirst = takesAnyFirst;
+        this.compression = compression;
     }
 
     /** Adds a chunk if it fits, or if it is the first and must be taken whatever its size. */
-    boolean offer(Chunk chunk) {
-        cutShort = bytes + chunk.size() > maxBytes && !(takesAnyFirst && bytes == 0);
+    boolean offer(Chunk chunk, BatchCache cache) {
+        boolean isOwed = takesAnyFirst && bytes == 0;
+        cutShort = !isOwed && plainBytes + chunk.size() > maxPlainBytes;
+        if (cutShort) {
+            return false;
+        }
+        ByteBuf sent = chunk.bytesFor(compression, cache);
+        cutShort = !isOwed && bytes + sent.readableBytes() > maxBytes;
         if (!cutShort) {
-            all.add(chunk);
-            bytes += chunk.size();
+            all.add(sent);
+            bytes += sent.readableBytes();
+            plainBytes += chunk.size();
+            end = chunk.end();
         }
         return !cutShort;
+    }
+
+    int plainBytes() {
+        return plainBytes;
     }
 
     /** Notes about how much more could be encoded now, and whether waiting would add nothing to that. */
     void expect(long more, boolean isAll) {
         expectedBytes = more;
-        cutShort = isAll || (more > 0 && bytes + more >= maxBytes);
+        cutShort = isAll || (more > 0 && bytes + more >= Math.min(maxBytes, maxPlainBytes));
     }
 
     /** Throws, unless there are chunks to give first. */
@@ -56,7 +82,7 @@ final class Chunks implements BaseRecords {
 
     /** Returns the position after the last chunk. */
     long endOr(long ifEmpty) {
-        return all.isEmpty() ? ifEmpty : all.get(all.size() - 1).end();
+        return all.isEmpty() ? ifEmpty : end;
     }
 
     @Override

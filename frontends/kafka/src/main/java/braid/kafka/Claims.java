@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -103,7 +104,7 @@ final class Claims {
     /** Notes the offsets that a fetch carries, which vouch for the client's commits in an outage. Completes when it may be sent. */
     CompletableFuture<FetchResponseData> onAnswered(Call<?> call, FetchResponseData reply) {
         List<Delivery> reached = new ArrayList<>();
-        List<Chunk> borrowed = new ArrayList<>();
+        List<ByteBuf> borrowed = new ArrayList<>();
         for (var topic : reply.responses()) {
             for (var answer : topic.partitions()) {
                 if (answer.records() instanceof Chunks chunks && chunks.sizeInBytes() > 0) {
@@ -123,11 +124,11 @@ final class Claims {
             return completedFuture(reply);
         }
         // The cache may drop the batches meanwhile. The reply is written as it completes.
-        borrowed.forEach(chunk -> chunk.bytes().retain());
+        borrowed.forEach(ByteBuf::retain);
         CompletableFuture<FetchResponseData> witnessed = new CompletableFuture<>();
         var unused = call.broker().context.tellWitnesses(call.client(), reached).whenComplete((heard, failure) -> {
             witnessed.complete(reply);
-            borrowed.forEach(chunk -> chunk.bytes().release());
+            borrowed.forEach(ByteBuf::release);
         });
         return witnessed;
     }

@@ -24,6 +24,7 @@ final class CompactedBatches {
     private CompactedBatches(Partition partition, CompactedPage page) {
         this.partition = partition;
         this.encoder = partition.cache.encoder;
+        encoder.use(partition.format());
         this.page = page;
         this.records = new ArrayDeque<>(Piece.runsOf(page.pieces()));
     }

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.KafkaFormat;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import braid.client.Scan;
@@ -31,7 +32,9 @@ final class Encoder {
 
     private final ByteWriter batch = new ByteWriter();
     private final ByteWriter record = new ByteWriter();
+    private final ByteWriter ownHeaders = new ByteWriter();
     private final byte[] digits = new byte[20];
+    private boolean addsHeaders = true;
     private int table = -1;
     private Bytes tableName = Bytes.EMPTY;
     private long firstMillis;
@@ -42,6 +45,11 @@ final class Encoder {
     /** Returns the time that a record's producer gave it, or for any other change the time when it was saved. */
     static long timestampOf(Scan scan) {
         return scan.bytes().hasTimestamp() ? scan.bytes().timestamp() : scan.millis();
+    }
+
+    /** Says whether the next records get Braid's headers. */
+    void use(KafkaFormat format) {
+        addsHeaders = format.hasHeaders();
     }
 
     void add(Scan scan) {
@@ -62,8 +70,8 @@ final class Encoder {
         record.writeSigned(offsetDelta);
         lastOffsetDelta = offsetDelta;
         count++;
-        writeField(change.array(), change.keyOffset(), change.hasKey() ? change.keyLength() : NULL);
-        writeField(change.array(), change.valueOffset(), change.valueLength());
+        writeField(record, change.array(), change.keyOffset(), change.hasKey() ? change.keyLength() : NULL);
+        writeField(record, change.array(), change.valueOffset(), change.valueLength());
         writeHeaders(change, of, partition, sequence);
         batch.writeSigned(record.size());
         batch.writeRaw(record.view());
@@ -110,12 +118,14 @@ final class Encoder {
         return whole;
     }
 
-    /** Braid's headers come last, so that {@code lastHeader} finds them even if the change has some of their names. */
+    /** Braid's headers come last. They replace any of their names, which a program has passed on from another topic. */
     private void writeHeaders(ChangeFormat change, Table of, int partition, long sequence) {
-        int own = change.headerCount();
-        record.writeSigned(own + 3L);
-        if (own > 0) {
-            writeOwnHeaders(change);
+        ownHeaders.clear();
+        int own = change.headerCount() == 0 ? 0 : writeOwnHeaders(change);
+        record.writeSigned(own + (addsHeaders ? 3L : 0));
+        record.writeRaw(ownHeaders.view());
+        if (!addsHeaders) {
+            return;
         }
         if (of.id() != table) {
             table = of.id();
@@ -129,18 +139,25 @@ final class Encoder {
         writeDecimal(sequence);
     }
 
-    private void writeOwnHeaders(ChangeFormat change) {
+    /** Returns how many it has written. */
+    private int writeOwnHeaders(ChangeFormat change) {
         ByteReader in = new ByteReader(change.array(), change.headersOffset(), change.headersLength());
         ByteReader nulls = change.nullHeaders().reader();
         long nextNull = nulls.hasRemaining() ? nulls.readVarint() : -1;
+        int written = 0;
         for (int i = 0; in.hasRemaining(); i++) {
-            writeField(in.readSized());
+            Bytes name = in.readSized();
             Bytes value = in.readSized();
-            writeField(value.array(), value.offset(), i == nextNull ? NULL : value.length());
+            if (!addsHeaders || !(name.equals(TABLE) || name.equals(PARTITION) || name.equals(SEQUENCE))) {
+                writeField(ownHeaders, name.array(), name.offset(), name.length());
+                writeField(ownHeaders, value.array(), value.offset(), i == nextNull ? NULL : value.length());
+                written++;
+            }
             if (i == nextNull && nulls.hasRemaining()) {
                 nextNull = nulls.readVarint();
             }
         }
+        return written;
     }
 
     private void writeDecimal(long number) {
@@ -150,17 +167,17 @@ final class Encoder {
             digits[--first] = (byte) ('0' + rest % 10);
             rest /= 10;
         } while (rest > 0);
-        writeField(digits, first, digits.length - first);
+        writeField(record, digits, first, digits.length - first);
     }
 
     private void writeField(Bytes bytes) {
-        writeField(bytes.array(), bytes.offset(), bytes.length());
+        writeField(record, bytes.array(), bytes.offset(), bytes.length());
     }
 
-    private void writeField(byte[] array, int offset, int length) {
-        record.writeSigned(length);
+    private static void writeField(ByteWriter out, byte[] array, int offset, int length) {
+        out.writeSigned(length);
         if (length > 0) {
-            record.writeRaw(array, offset, length);
+            out.writeRaw(array, offset, length);
         }
     }
 }

@@ -43,7 +43,7 @@ final class Fetch {
         final AskedPartition asked;
         final PartitionData answer;
 
-        Chunks chunks = new Chunks(0, false);
+        Chunks chunks = new Chunks();
         long position;
 
         @Nullable
@@ -305,14 +305,19 @@ final class Fetch {
     /** Fills in the reply, and returns whether it should go now. */
     private boolean gather(boolean encodes) {
         takeUpWoken();
-        int maxBytes = Math.min(
-                call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
+        int maxPlainBytes = call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES;
+        int maxBytes = Math.min(call.request().maxBytes(), maxPlainBytes);
         long bytes = 0;
+        int plainBytes = 0;
         long leastRoom = maxBytes;
         boolean pressing = false;
         for (Item item : items) {
             int room = (int) Math.min(item.asked.maxBytes, maxBytes - bytes);
-            item.chunks = new Chunks(room, bytes == 0);
+            BatchCodec.Choice compression = encodes && item.partition != null
+                    ? BatchCodec.choiceFor(call, item.partition.format().compression())
+                    : null;
+            int most = compression == null ? maxPlainBytes : Math.min(maxPlainBytes, compression.codec().mostBytesAtOnce);
+            item.chunks = new Chunks(room, most - plainBytes, bytes == 0, compression);
             long start = FetchPosition.UNKNOWN;
             long end = FetchPosition.UNKNOWN;
             if (item.partition != null && item.place != null && item.refusal == null) {
@@ -322,7 +327,7 @@ final class Fetch {
                     start = item.partition.logStart.offset();
                     end = item.place.endToReport();
                     if (end == FetchPosition.UNKNOWN && (item.chunks.bytesAtHand() > 0 || item.chunks.isCutShort())) {
-                        item.chunks = new Chunks(0, false);
+                        item.chunks = new Chunks();
                         item.partition.endChecks.holdRecords();
                         item.isWithheld = true;
                     }
@@ -336,6 +341,7 @@ final class Fetch {
                     .setHighWatermark(end)
                     .setLastStableOffset(end);
             bytes += item.chunks.bytesAtHand();
+            plainBytes += item.chunks.plainBytes();
             leastRoom = Math.min(leastRoom, room - item.chunks.bytesAtHand());
             pressing |= item.refusal != null || item.chunks.isCutShort();
         }

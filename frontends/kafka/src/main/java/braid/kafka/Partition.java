@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.KafkaFormat;
 import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -57,6 +58,10 @@ final class Partition {
     /** Returns whether an offset is known to exist, or throws if it is unsafe. */
     boolean has(long offset) {
         return numbering.positionOf(offset) <= end;
+    }
+
+    KafkaFormat format() {
+        return cache.broker.context.formatOf(feed);
     }
 
     boolean isCompacted() {
@@ -175,7 +180,7 @@ final class Partition {
                 if (filler == null || !filler.fill(position, into, encodes)) {
                     return;
                 }
-            } else if (into.offer(next)) {
+            } else if (into.offer(next, cache)) {
                 position = next.end();
             } else {
                 return;

@@ -53,7 +53,7 @@ final class ReplyWriter extends ByteBufferAccessor {
         List<ByteBuf> parts = new ArrayList<>();
         for (Insert insert : inserts) {
             parts.add(rest.readRetainedSlice(insert.at - rest.readerIndex()));
-            insert.chunks.all.forEach(chunk -> parts.add(chunk.bytes().retain()));
+            insert.chunks.all.forEach(batch -> parts.add(batch.retain()));
         }
         parts.add(rest.slice());
         return Unpooled.wrappedUnmodifiableBuffer(parts.toArray(ByteBuf[]::new));

@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
 final class FeedCommand {
     private static String text(List<FeedView> feeds) {
         return Output.table(
-                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST", "KAFKA TOPIC"),
+                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST", "KAFKA TOPIC", "COMPRESSION", "HEADERS"),
                 feeds.stream()
                         .map(feed -> List.of(
                                 feed.name(),
@@ -46,7 +46,7 @@ final class FeedCommand {
                                 feed.streams(),
                                 feed.layout(),
                                 feed.earliest(),
-                                feed.kafkaTopic() ? "yes" : "no"))
+                                feed.kafkaTopic() ? "yes" : "no", feed.compression(), feed.headers() ? "yes" : "no"))
                         .toList());
     }
 
@@ -167,7 +167,7 @@ final class FeedCommand {
     @Command(
             name = "set",
             description =
-                    "Say what a Kafka consumer that starts at the earliest offset is owed, or give a feed its withheld topic.",
+                    "Say what a Kafka consumer that starts at the earliest offset is owed and how it gets its records, or give a feed its withheld topic.",
             footer = "  braid feed set orders --earliest whole")
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "FEED", description = "A feed or a table.")
@@ -181,12 +181,27 @@ final class FeedCommand {
         @Nullable
         String earliest;
 
+        @Option(
+                names = "--compression",
+                paramLabel = "CODEC",
+                description = "auto: LZ4 for clients that always have it (a new feed's). none, gzip, lz4 or zstd: for all Kafka consumers.")
+        @Nullable
+        String compression;
+
+        @Option(
+                names = "--headers",
+                paramLabel = "true|false",
+                arity = "1",
+                description = "Whether Kafka records get braid.table, braid.partition and braid.sequence. A new feed's do.")
+        @Nullable
+        Boolean headers;
+
         @Mixin
         Unaligned unaligned = new Unaligned();
 
         @Override
         void run(BraidClient client) {
-            FeedView feed = client.await(FeedView.set(client.admin(), name, earliest, unaligned.given));
+            FeedView feed = client.await(new FeedView.Rules(earliest, compression, headers, unaligned.given).set(client.admin(), name));
             output().print(feed, text(List.of(feed)));
         }
     }

@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.model.KafkaFormat;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.ShardNews;
@@ -53,6 +54,7 @@ public final class FrontendContext {
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile Set<Integer> compacted = Set.of();
+    private volatile Map<Integer, KafkaFormat> formats = Map.of();
     private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
@@ -186,6 +188,11 @@ public final class FrontendContext {
         return current != null && current.identity() == table.identity() ? current : table;
     }
 
+    /** Returns a feed's format as the node's catalog has it now. */
+    public KafkaFormat formatOf(Feed feed) {
+        return formats.getOrDefault(feed.id(), feed.kafkaFormat());
+    }
+
     /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
     public boolean isCompacted(Feed feed) {
         return compacted.contains(feed.id());
@@ -279,6 +286,7 @@ public final class FrontendContext {
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
+            formats = catalog.kafkaFormats();
             compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);
