@@ -1,7 +1,6 @@
 package braid.kafka;
 
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.CRC_OFFSET;
-import static org.apache.kafka.common.record.internal.DefaultRecordBatch.LENGTH_OFFSET;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import braid.model.KafkaFormat.Compression;
@@ -118,7 +117,7 @@ enum BatchCodec {
                 .buffer(size)
                 .writeBytes(plain.array(), 0, RECORD_BATCH_OVERHEAD)
                 .writeBytes(records.array(), records.offset(), records.length());
-        compressed.setInt(LENGTH_OFFSET, size - Records.LOG_OVERHEAD);
+        compressed.setInt(Records.SIZE_OFFSET, size - Records.LOG_OVERHEAD);
         compressed.setShort(ATTRIBUTES_OFFSET, compressed.getShort(ATTRIBUTES_OFFSET) | type.id);
         CRC32C checksum = new CRC32C();
         checksum.update(compressed.nioBuffer(ATTRIBUTES_OFFSET, size - ATTRIBUTES_OFFSET));
