@@ -84,7 +84,7 @@ final class ChangedEnds {
 
     private static ChangedTables tablesOf(Shard shard, long after) {
         shard.span().requireReaching(Stamps.NONE);
-        List<LastChange> changed = shard.logs().lastStampsAfter(after).entrySet().stream()
+        List<LastChange> changed = shard.logs().lastStampsAfter(PartitionSet.ALL, after).entrySet().stream()
                 .map(each -> new LastChange(each.getKey(), each.getValue()))
                 .toList();
         return new ChangedTables(changed, shard.closedStamp(), ExpiryCheck.trimsOf(shard), 0);
@@ -163,9 +163,10 @@ final class ChangedEnds {
             return completedFuture(List.of());
         }
         if (lowest == highest) {
+            long last = Math.min(through, shard.logs().lastStampsAfter(partitions, after).values().stream().reduce(after, Math::max));
             return shard.logs()
                     .countThrough(partitions, through)
-                    .thenApply(count -> List.of(new StreamEnd(lowest, count)));
+                    .thenApply(count -> List.of(new StreamEnd(lowest, count, last)));
         }
         int middle = (lowest + highest) >>> 1;
         return searchInTurn(lowest, middle)

@@ -60,11 +60,15 @@ public final class Deliveries {
         putLast(runs, recipient, new Run(before.to() == from ? before.from() : from, to, isConnected));
     }
 
+    /** In a smaller cluster, no group can commit while any shard lacks its majority. */
+    public static boolean hasWitnessesAmong(int nodes) {
+        return nodes > WITNESSES;
+    }
+
     /** Completes once another node knows of one client's offsets, or none has answered in time. */
     public CompletableFuture<Boolean> tellWitnesses(long client, List<Reached> offsets) {
         List<Integer> nodes = orderFor.apply(client);
-        // In so small a cluster, no group can commit while any shard lacks its majority.
-        List<Integer> witnesses = nodes.size() <= WITNESSES
+        List<Integer> witnesses = !hasWitnessesAmong(nodes.size())
                 ? List.of()
                 : nodes.stream()
                         .filter(node ->

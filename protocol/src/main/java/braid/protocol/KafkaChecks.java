@@ -87,7 +87,8 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     @Tag(841)
     public record Ends(long stamp, List<StreamEnd> changed, long trimmedThrough, int recoveries) implements Message {}
 
-    public record StreamEnd(int stream, long changes) {}
+    /** None of the stream's changes lies above {@code lastStamp}. */
+    public record StreamEnd(int stream, long changes, long lastStamp) {}
 
     /**
      * Asks one shard which tables have changed there after a stamp. That costs nothing for the others.

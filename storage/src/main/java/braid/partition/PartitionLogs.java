@@ -226,9 +226,9 @@ public final class PartitionLogs {
         return live.lastStampsByTable(PartitionSet.ofTables(table), 0).getOrDefault(table, 0L);
     }
 
-    /** Returns the stamp of the last change of each table that has changed after a stamp, at no cost for the others. */
-    public SortedMap<Integer, Long> lastStampsAfter(long stamp) {
-        return live.lastStampsByTable(PartitionSet.ALL, stamp);
+    /** Returns by table the stamp of the last change among some partitions that have changed after a stamp, at no cost for the others. */
+    public SortedMap<Integer, Long> lastStampsAfter(PartitionSet partitions, long stamp) {
+        return live.lastStampsByTable(partitions, stamp);
     }
 
     /** Returns the ids of those of some tables that have changed after a stamp, at no cost for the others. */

@@ -187,6 +187,10 @@ final class CacheFiller {
         return reader != null && failure == null && position == end && queue.isEmpty();
     }
 
+    boolean isFollowing() {
+        return reader != null && hasRoom() && partition.isNearItsEnd(queuedEnd);
+    }
+
     void keep() {
         usedAt = loop.nowMicros();
     }
@@ -254,8 +258,9 @@ final class CacheFiller {
                     queue.add(batch);
                     queuedBytes += sizeOf(batch);
                     queuedEnd += changesIn(batch);
-                    partition.onEnd(queuedEnd);
                 }
+                partition.onEnd(queuedEnd);
+                partition.onRead(batch.completeStamp());
             }
         } catch (BraidException refusal) {
             fail(refusal);

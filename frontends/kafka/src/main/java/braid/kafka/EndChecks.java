@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.ArrayList;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -11,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Confirms where a partition ends, from the {@link ShardEnds} of each of its shards. It sends nothing of its own. */
 final class EndChecks {
+    private static final long PAGE_PATIENCE_MICROS = 20_000;
+
+    private record AwaitedStamp(long stamp, CompletableFuture<Boolean> read) {}
+
+    private final List<AwaitedStamp> awaitedStamps = new ArrayList<>(0);
     private final Partition partition;
     private List<ShardEnds> shards = List.of();
 
@@ -74,12 +80,41 @@ final class EndChecks {
                 .mapToLong(shard -> shard.lastStampOf(partition.stream))
                 .max()
                 .orElse(Stamps.NONE);
+        return hasEndThrough(stamp).thenAccept(has -> settledAsOf = has ? Math.max(settledAsOf, asOf) : settledAsOf);
+    }
+
+    /** A live subscription is about to pass the stamp unasked. Otherwise the shards that are behind must close it. */
+    private CompletableFuture<Boolean> hasEndThrough(long stamp) {
+        if (partition.hasReadThrough(stamp) || shards().stream().allMatch(shard -> shard.hasCountedThrough(stamp))) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (!partition.isFollowed()) {
+            return countThrough(stamp);
+        }
+        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        awaitedStamps.add(new AwaitedStamp(stamp, read));
+        return Futures.within(partition.cache.loop, PAGE_PATIENCE_MICROS, read, false).thenCompose(has -> {
+            read.complete(has);
+            awaitedStamps.removeIf(each -> each.read.isDone());
+            return has ? read : countThrough(stamp);
+        });
+    }
+
+    private CompletableFuture<Boolean> countThrough(long stamp) {
         return Futures.all(shards().stream()
                         .filter(shard -> !shard.hasCountedThrough(stamp))
                         .map(shard -> shard.askThrough(stamp).thenApply(ended -> shard.hasCountedThrough(stamp)))
                         .toList())
-                .thenAccept(
-                        counted -> settledAsOf = counted.contains(false) ? settledAsOf : Math.max(settledAsOf, asOf));
+                .thenApply(counted -> !counted.contains(false));
+    }
+
+    /** Hears that a subscription has come further. A fetch may be going through the fillers, so those who wait are told later. */
+    void onRead() {
+        for (AwaitedStamp each : awaitedStamps) {
+            if (partition.hasReadThrough(each.stamp)) {
+                var unused = each.read.completeAsync(() -> true, partition.cache.loop);
+            }
+        }
     }
 
     /** Notes that a fetch has records which wait for the answers. If those are of no use, the refusal makes its consumer claim anew. */

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.Stamps;
 import braid.model.KafkaFormat;
 import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
@@ -40,6 +41,7 @@ final class Partition {
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
     private final Set<AskedPartition> quiet = new LinkedHashSet<>();
     private long end;
+    private long readThrough = Stamps.NONE;
     private @Nullable CompletableFuture<Void> nextRecords;
 
     Partition(BatchCache cache, Claim claim) {
@@ -77,6 +79,23 @@ final class Partition {
             end = position;
             wakeQuiet();
         }
+    }
+
+    /** Hears from a filler that the end lies beyond every change up to a stamp. */
+    void onRead(long stamp) {
+        if (stamp > readThrough) {
+            readThrough = stamp;
+            endChecks.onRead();
+        }
+    }
+
+    boolean hasReadThrough(long stamp) {
+        return readThrough >= stamp;
+    }
+
+    /** Returns whether a filler is about to receive the latest changes. */
+    boolean isFollowed() {
+        return fillers.stream().anyMatch(CacheFiller::isFollowing);
     }
 
     /** The refusal makes each consumer claim anew, and so have its offset checked. */

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks one shard how many changes it has of each partition of a topic. An answer names only the partitions that have changed. */
 final class ShardEnds {
+    /** A fetch need not wait for an earlier one's question to be answered before its own is sent. */
+    private static final int MOST_UNANSWERED = 3;
+
     /** A stream has so many changes, none of them above a stamp. */
     private record Count(long changes, long stamp) {
         static final Count NONE = new Count(0, Stamps.NONE);
@@ -36,7 +39,7 @@ final class ShardEnds {
         this.feed = feed;
         this.shard = shard;
         this.recoveries = recoveries;
-        this.questions = new ShardQuestions(cache.loop, this::send);
+        this.questions = new ShardQuestions(cache.loop, MOST_UNANSWERED, this::send);
     }
 
     long changesOf(int stream) {
@@ -99,11 +102,13 @@ final class ShardEnds {
     }
 
     private void count(Ends ends) {
-        countedThrough = Math.max(countedThrough, ends.stamp());
-        trimmedThrough = ends.trimmedThrough();
+        if (ends.stamp() >= countedThrough) {
+            countedThrough = ends.stamp();
+            trimmedThrough = ends.trimmedThrough();
+        }
         for (StreamEnd end : ends.changed()) {
             if (end.changes() > changesOf(end.stream())) {
-                changesByStream.put(end.stream(), new Count(end.changes(), ends.stamp()));
+                changesByStream.put(end.stream(), new Count(end.changes(), end.lastStamp()));
             }
             cache.onCounted(feed.id(), end.stream(), recoveries);
         }

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.ArrayDeque;
 import braid.host.Loop;
 import braid.model.Stamps;
 import java.util.concurrent.CompletableFuture;
@@ -7,13 +8,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts one question at a time to a shard, for all consumers of a node. An answer covers every record that was acknowledged before its
+ * Puts questions to a shard, which all consumers of a node share. An answer covers every record that was acknowledged before its
  * question was sent.
  *
  * <p>An <em>exact</em> question also commits a log entry, and so waits until a restarted shard is whole.
  */
 final class ShardQuestions {
     private static final long NEVER = Long.MIN_VALUE;
+
+    /** Each question costs a round of messages among the shard's replicas, so those that overlap keep this far apart. */
+    private static final long APART_MICROS = 1_000;
 
     static final class Question {
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -27,13 +31,17 @@ final class ShardQuestions {
 
     private final Loop loop;
     private final Consumer<Question> send;
+    private final int mostUnanswered;
+    private final ArrayDeque<Question> unanswered = new ArrayDeque<>();
+    private boolean isWaiting;
     private @Nullable Question last;
     private @Nullable Question next;
     private long confirmedAsOf = NEVER;
     private long exactAsOf = NEVER;
 
     /** Whoever sends a question must later call {@link #onAnswered} or {@link #end}. */
-    ShardQuestions(Loop loop, Consumer<Question> send) {
+    ShardQuestions(Loop loop, int mostUnanswered, Consumer<Question> send) {
+        this.mostUnanswered = mostUnanswered;
         this.loop = loop;
         this.send = send;
     }
@@ -76,28 +84,40 @@ final class ShardQuestions {
 
     /** Returns whether a question has been unanswered for so long. */
     boolean isOverdue(long micros) {
-        return last != null && !last.ended.isDone() && loop.nowMicros() - last.sentAt >= micros;
+        return !unanswered.isEmpty() && loop.nowMicros() - unanswered.element().sentAt >= micros;
     }
 
     void onAnswered(Question question) {
-        confirmedAsOf = question.sentAt;
-        exactAsOf = question.isExact ? question.sentAt : exactAsOf;
+        confirmedAsOf = Math.max(confirmedAsOf, question.sentAt);
+        exactAsOf = question.isExact ? Math.max(exactAsOf, question.sentAt) : exactAsOf;
         end(question);
     }
 
     /** Ends a question. Called by itself, it says that the answer is of no use. */
     void end(Question question) {
+        unanswered.remove(question);
         question.ended.complete(null);
         askIfDue();
     }
 
     private void askIfDue() {
         Question question = next;
-        if (question != null && (last == null || last.ended.isDone())) {
+        if (question == null || unanswered.size() >= mostUnanswered) {
+            return;
+        }
+        long early = unanswered.isEmpty() ? 0 : unanswered.getLast().sentAt + APART_MICROS - loop.nowMicros();
+        if (early <= 0) {
             next = null;
             last = question;
+            unanswered.add(question);
             question.sentAt = loop.nowMicros();
             send.accept(question);
+        } else if (!isWaiting) {
+            isWaiting = true;
+            loop.schedule(early, () -> {
+                isWaiting = false;
+                askIfDue();
+            });
         }
     }
 }

@@ -43,7 +43,7 @@ final class ShardWatch {
         this.cache = cache;
         this.shard = shard;
         this.recoveries = recoveries;
-        this.questions = new ShardQuestions(cache.loop, this::send);
+        this.questions = new ShardQuestions(cache.loop, 1, this::send);
     }
 
     boolean isEmpty() {

@@ -55,6 +55,7 @@ public final class FrontendContext {
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile Set<Integer> compacted = Set.of();
     private volatile Map<Integer, KafkaFormat> formats = Map.of();
+    private volatile boolean hasWitnesses = true;
     private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
@@ -244,6 +245,9 @@ public final class FrontendContext {
 
     /** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */
     public CompletableFuture<Boolean> tellWitnesses(long client, List<Delivery> deliveries) {
+        if (!hasWitnesses) {
+            return CompletableFuture.completedFuture(false);
+        }
         List<Reached> offsets = deliveries.stream()
                 .map(each -> new Reached(new Recipient(client, each.feed.identity(), each.stream), each.to))
                 .toList();
@@ -286,6 +290,7 @@ public final class FrontendContext {
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
+            hasWitnesses = Deliveries.hasWitnessesAmong(catalog.members().size());
             formats = catalog.kafkaFormats();
             compacted = Keeping.compactedIn(catalog);
         };
