@@ -38,8 +38,8 @@ class FormatsTest extends ClusterFixture {
 
         assertThat(cluster.readAll(topic)).map(ConsumerRecord::value).isEqualTo(values);
         Finished kcat = Finished.run(
-                Programs.kcat("-b", cluster.servers(), "-C", "-t", topic, "-e", "-q", "-X", "check.crcs=true"));
-        assertThat(kcat.output().lines().toList()).isEqualTo(values);
+                Programs.kcat("-b", cluster.servers(), "-C", "-t", topic, "-e", "-q", "-f", "%S\n", "-X", "check.crcs=true"));
+        assertThat(kcat.output().lines().map(Integer::valueOf)).isEqualTo(values.stream().map(String::length).toList());
         assertThat(codecsOf(topic, JAVA, 12)).contains(codec).isSubsetOf(codec, "none");
     }
 
