@@ -97,6 +97,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The name that the client gave for its software, if any. */
     String software = "";
 
+    boolean isLibrdkafka;
+
     private final Broker broker;
     final Channel channel;
     private final String host;
