@@ -13,7 +13,7 @@ public record KafkaFormat(Compression compression, boolean hasHeaders) {
 
     /** With any but the first, every consumer needs that codec. */
     public enum Compression {
-        /** LZ4 for large batches, and only to the clients that always have it. */
+        /** LZ4 for all but small batches, and only to the clients that always have it. */
         AUTO,
         NONE,
         GZIP,

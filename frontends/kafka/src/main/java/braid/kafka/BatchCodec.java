@@ -70,8 +70,8 @@ enum BatchCodec {
     /** Less than this gains next to nothing. */
     private static final int LEAST_BYTES = 512;
 
-    /** A live consumer's batches are mostly smaller, so that it waits for no codec. See journal/kafka-compression.md. */
-    private static final int LEAST_AUTO_BYTES = 16 << 10;
+    /** Smaller batches are not worth a consumer's time unless it has asked. See journal/kafka-compression.md. */
+    private static final int LEAST_AUTO_BYTES = 2 << 10;
 
     /** A codec, and the size from which a consumer's batches get it. */
     record Choice(BatchCodec codec, int leastBytes) {}
