@@ -85,7 +85,7 @@ public final class Alignment {
     }
 
     private static int partitionsOf(Feed feed) {
-        return feed.layouts().get(0).streams();
+        return feed.kafkaPartitions();
     }
 
     private static @Nullable Topic hashedTopicOf(Feed feed) {

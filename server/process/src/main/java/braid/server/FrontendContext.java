@@ -2,6 +2,7 @@ package braid.server;
 
 import braid.model.KafkaFormat;
 import braid.catalog.Catalog;
+import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
@@ -56,6 +57,7 @@ public final class FrontendContext {
     private volatile Set<Integer> compacted = Set.of();
     private volatile Map<Integer, KafkaFormat> formats = Map.of();
     private volatile boolean hasWitnesses = true;
+    private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
@@ -199,6 +201,12 @@ public final class FrontendContext {
         return compacted.contains(feed.id());
     }
 
+    /** Returns the offset below which a Kafka partition's records are deleted, as far as the node has heard. */
+    public long deletedBelow(Feed feed, int partition) {
+        DeletedRecords ofTable = deleted.get(feed.id());
+        return ofTable == null ? 0 : ofTable.offsetIn(partition);
+    }
+
     /** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
@@ -285,6 +293,8 @@ public final class FrontendContext {
 
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
+        compacted = Keeping.followCompacted(catalog);
+        deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
@@ -292,7 +302,6 @@ public final class FrontendContext {
             tables = catalog.tables();
             hasWitnesses = Deliveries.hasWitnessesAmong(catalog.members().size());
             formats = catalog.kafkaFormats();
-            compacted = Keeping.compactedIn(catalog);
         };
         catalog.onChange(copy);
         copy.run();
