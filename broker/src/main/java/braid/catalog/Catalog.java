@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import braid.model.KafkaFormat;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -12,6 +11,7 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Table;

@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import braid.model.KafkaFormat;
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -21,6 +20,7 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.Layout;
 import braid.model.Limits;
 import braid.model.ShardMap;

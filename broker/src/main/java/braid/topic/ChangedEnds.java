@@ -181,7 +181,10 @@ final class ChangedEnds {
             return completedFuture(List.of());
         }
         if (lowest == highest) {
-            long last = Math.min(through, shard.logs().lastStampsAfter(partitions, after).values().stream().reduce(after, Math::max));
+            long last = Math.min(
+                    through,
+                    shard.logs().lastStampsAfter(partitions, after).values().stream()
+                            .reduce(after, Math::max));
             return shard.logs()
                     .countThrough(partitions, through)
                     .thenApply(count -> List.of(new StreamEnd(lowest, count, last)));

@@ -1,7 +1,5 @@
 package braid.client;
 
-import braid.protocol.AdminProtocol.SetKafkaFormat;
-import braid.model.KafkaFormat;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -10,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.Partitioner;
 import braid.model.ShardMap;
 import braid.model.TableRetention;
@@ -42,6 +41,7 @@ import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SetEarliest;
+import braid.protocol.AdminProtocol.SetKafkaFormat;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
@@ -296,8 +296,10 @@ public final class Admin {
     }
 
     /** Says how Kafka consumers get the records of a table or feed, and returns the feed. What is null stays as it is. */
-    public CompletableFuture<Feed> setKafkaFormat(String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) {
-        return once(ticket -> new SetKafkaFormat(ticket, feed, compression, headers)).thenApply(Created::feed);
+    public CompletableFuture<Feed> setKafkaFormat(
+            String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) {
+        return once(ticket -> new SetKafkaFormat(ticket, feed, compression, headers))
+                .thenApply(Created::feed);
     }
 
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */

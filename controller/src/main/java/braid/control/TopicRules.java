@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.protocol.AdminProtocol.SetKafkaFormat;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -22,6 +21,7 @@ import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.SetEarliest;
+import braid.protocol.AdminProtocol.SetKafkaFormat;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.topic.TopicProtocol.ReadPartitioners;

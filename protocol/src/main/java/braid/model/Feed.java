@@ -114,7 +114,8 @@ public record Feed(
                 List.of(),
                 Earliest.YOUNG,
                 null,
-                false, null);
+                false,
+                null);
     }
 
     public Feed withLayouts(List<Layout> others) {
@@ -131,7 +132,8 @@ public record Feed(
                 horizons,
                 earliest,
                 keyRule,
-                isWithheld, ownFormat);
+                isWithheld,
+                ownFormat);
     }
 
     /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
@@ -149,7 +151,8 @@ public record Feed(
                 horizons,
                 earliest,
                 keyRule,
-                isWithheld, ownFormat);
+                isWithheld,
+                ownFormat);
     }
 
     public Feed withHorizons(long newOldestKept, List<Horizon> others) {
@@ -166,7 +169,8 @@ public record Feed(
                 others,
                 earliest,
                 keyRule,
-                isWithheld, ownFormat);
+                isWithheld,
+                ownFormat);
     }
 
     public Feed withEarliest(Earliest other) {
@@ -183,7 +187,8 @@ public record Feed(
                 horizons,
                 other,
                 keyRule,
-                isWithheld, ownFormat);
+                isWithheld,
+                ownFormat);
     }
 
     public KafkaFormat kafkaFormat() {
@@ -191,7 +196,21 @@ public record Feed(
     }
 
     public Feed withKafkaFormat(KafkaFormat format) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, earliest, keyRule, isWithheld, format);
+        return new Feed(
+                id,
+                identity,
+                name,
+                tables,
+                prefixes,
+                homes,
+                layouts,
+                settled,
+                oldestKept,
+                horizons,
+                earliest,
+                keyRule,
+                isWithheld,
+                format);
     }
 
     public Feed withKafkaRules(@Nullable KeyRule rule, boolean withheld) {
@@ -208,7 +227,8 @@ public record Feed(
                 horizons,
                 earliest,
                 rule,
-                withheld, ownFormat);
+                withheld,
+                ownFormat);
     }
 
     /** Returns this feed with a newer form of one of its tables. */
@@ -229,7 +249,8 @@ public record Feed(
                 horizons,
                 earliest,
                 keyRule,
-                isWithheld, ownFormat);
+                isWithheld,
+                ownFormat);
     }
 
     /** Returns whether this is the own feed of a pinned table. */

@@ -32,7 +32,8 @@ public record KafkaFormat(Compression compression, boolean hasHeaders) {
                 }
             }
             throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT, "A feed's compression is auto, none, gzip, lz4 or zstd, not '" + word + "'.");
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A feed's compression is auto, none, gzip, lz4 or zstd, not '" + word + "'.");
         }
     }
 

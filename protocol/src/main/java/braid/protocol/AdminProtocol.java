@@ -1,11 +1,11 @@
 package braid.protocol;
 
-import braid.model.KafkaFormat;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.model.Earliest;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.Partitioner;
 import braid.model.TopicPolicy;
 import braid.wire.Message;
@@ -92,7 +92,11 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** Changes those parts of a feed's {@link KafkaFormat} that are given. */
     @Tag(1735)
-    public record SetKafkaFormat(long ticket, String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) implements Request<Created> {}
+    public record SetKafkaFormat(
+            long ticket,
+            String feed,
+            KafkaFormat.@Nullable Compression compression,
+            @Nullable Boolean headers) implements Request<Created> {}
 
     /** Gives a feed a new layout, or with {@code preview} only says what that would be. */
     @Tag(128)

@@ -1,13 +1,11 @@
 package braid.json;
 
-import braid.model.KafkaFormat.Compression;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import static braid.protocol.Arguments.require;
 
 import braid.client.Admin;
 import braid.model.Earliest;
 import braid.model.Feed;
+import braid.model.KafkaFormat.Compression;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.ShardMap;
@@ -16,11 +14,13 @@ import braid.model.StreamShares;
 import braid.model.StreamShares.Share;
 import braid.model.Table;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,11 @@ public record FeedView(
     }
 
     /** Changes of a feed's rules for Kafka clients. What is null or false stays as it is. */
-    public record Rules(@Nullable String earliest, @Nullable String compression, @Nullable Boolean headers, boolean unaligned) {
+    public record Rules(
+            @Nullable String earliest,
+            @Nullable String compression,
+            @Nullable Boolean headers,
+            boolean unaligned) {
         public CompletableFuture<FeedView> set(Admin admin, String name) {
             List<Supplier<CompletableFuture<Feed>>> steps = new ArrayList<>();
             if (earliest != null) {

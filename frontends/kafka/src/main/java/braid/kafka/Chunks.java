@@ -1,12 +1,12 @@
 package braid.kafka;
 
-import org.jspecify.annotations.Nullable;
-import io.netty.buffer.ByteBuf;
 import braid.model.BraidException;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.RecordsSend;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's share of a fetch. It only borrows from the cache, so it must be written before the loop moves on. */
 final class Chunks implements BaseRecords {

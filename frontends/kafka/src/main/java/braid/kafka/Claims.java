@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -15,6 +14,7 @@ import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import braid.protocol.ReadProtocol.Describe;
 import braid.server.FrontendContext.Delivery;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package braid.kafka;
 
-import braid.model.KafkaFormat;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import braid.client.Scan;
 import braid.model.ChangeFormat;
+import braid.model.KafkaFormat;
 import braid.model.Table;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;

@@ -1,12 +1,12 @@
 package braid.kafka;
 
-import java.util.ArrayList;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.ShardMap;
 import braid.model.Stamps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -93,11 +93,12 @@ final class EndChecks {
         }
         CompletableFuture<Boolean> read = new CompletableFuture<>();
         awaitedStamps.add(new AwaitedStamp(stamp, read));
-        return Futures.within(partition.cache.loop, PAGE_PATIENCE_MICROS, read, false).thenCompose(has -> {
-            read.complete(has);
-            awaitedStamps.removeIf(each -> each.read.isDone());
-            return has ? read : countThrough(stamp);
-        });
+        return Futures.within(partition.cache.loop, PAGE_PATIENCE_MICROS, read, false)
+                .thenCompose(has -> {
+                    read.complete(has);
+                    awaitedStamps.removeIf(each -> each.read.isDone());
+                    return has ? read : countThrough(stamp);
+                });
     }
 
     private CompletableFuture<Boolean> countThrough(long stamp) {

@@ -316,7 +316,8 @@ final class Fetch {
             BatchCodec.Choice compression = encodes && item.partition != null
                     ? BatchCodec.choiceFor(call, item.partition.format().compression())
                     : null;
-            int most = compression == null ? maxPlainBytes : Math.min(maxPlainBytes, compression.codec().mostBytesAtOnce);
+            int most =
+                    compression == null ? maxPlainBytes : Math.min(maxPlainBytes, compression.codec().mostBytesAtOnce);
             item.chunks = new Chunks(room, most - plainBytes, bytes == 0, compression);
             long start = FetchPosition.UNKNOWN;
             long end = FetchPosition.UNKNOWN;

@@ -1,11 +1,11 @@
 package braid.kafka;
 
-import braid.model.Stamps;
-import braid.model.KafkaFormat;
 import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;

@@ -1,8 +1,8 @@
 package braid.kafka;
 
-import java.util.ArrayDeque;
 import braid.host.Loop;
 import braid.model.Stamps;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

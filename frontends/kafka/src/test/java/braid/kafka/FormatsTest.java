@@ -37,15 +37,17 @@ class FormatsTest extends ClusterFixture {
         List<String> values = fill(topic, setting);
 
         assertThat(cluster.readAll(topic)).map(ConsumerRecord::value).isEqualTo(values);
-        Finished kcat = Finished.run(
-                Programs.kcat("-b", cluster.servers(), "-C", "-t", topic, "-e", "-q", "-f", "%S\n", "-X", "check.crcs=true"));
-        assertThat(kcat.output().lines().map(Integer::valueOf)).isEqualTo(values.stream().map(String::length).toList());
+        Finished kcat = Finished.run(Programs.kcat(
+                "-b", cluster.servers(), "-C", "-t", topic, "-e", "-q", "-f", "%S\n", "-X", "check.crcs=true"));
+        assertThat(kcat.output().lines().map(Integer::valueOf))
+                .isEqualTo(values.stream().map(String::length).toList());
         assertThat(codecsOf(topic, JAVA, 12)).contains(codec).isSubsetOf(codec, "none");
     }
 
     @ParameterizedTest
     @CsvSource({"AUTO, other, 12", "NONE, " + JAVA + ", 12", "ZSTD, " + JAVA + ", 9"})
-    void aConsumerThatMayLackTheCodecGetsPlainBatches(Compression setting, String software, int version) throws Exception {
+    void aConsumerThatMayLackTheCodecGetsPlainBatches(Compression setting, String software, int version)
+            throws Exception {
         String topic = "plain-" + setting;
         fill(topic, setting);
         assertThat(codecsOf(topic, JAVA, 12)).isNotEmpty();
@@ -64,13 +66,18 @@ class FormatsTest extends ClusterFixture {
                 new RecordHeader("braid.sequence", null),
                 new RecordHeader("own", null));
         try (var producer = cluster.producer()) {
-            producer.send(new ProducerRecord<>("copied", null, "key", "value", passedOn)).get();
+            producer.send(new ProducerRecord<>("copied", null, "key", "value", passedOn))
+                    .get();
         }
 
         var withHeaders = cluster.readAll("copied").get(0).headers();
-        assertThat(withHeaders).map(Header::key).containsExactly("own", "braid.table", "braid.partition", "braid.sequence");
+        assertThat(withHeaders)
+                .map(Header::key)
+                .containsExactly("own", "braid.table", "braid.partition", "braid.sequence");
         assertThat(withHeaders.lastHeader("own").value()).isNull();
-        assertThat(withHeaders.lastHeader("braid.table").value()).asString(UTF_8).isEqualTo("copied");
+        assertThat(withHeaders.lastHeader("braid.table").value())
+                .asString(UTF_8)
+                .isEqualTo("copied");
         assertThat(cluster.readAll("bare").get(0).headers()).containsExactlyElementsOf(passedOn);
     }
 
@@ -79,7 +86,8 @@ class FormatsTest extends ClusterFixture {
         cluster.braid.await(cluster.braid.admin().setKafkaFormat(topic, setting, null));
         Random random = new Random(1);
         List<String> values = new ArrayList<>();
-        IntStream.range(0, 2_000).forEach(i -> values.add("order " + i + " is paid. ".repeat(i == 1_000 ? 30_000 : 10)));
+        IntStream.range(0, 2_000)
+                .forEach(i -> values.add("order " + i + " is paid. ".repeat(i == 1_000 ? 30_000 : 10)));
         StringBuilder noise = new StringBuilder();
         random.ints(70_000, '!', '~').forEach(noise::appendCodePoint);
         values.add(noise + "and then a long silence".repeat(5_000));
@@ -92,14 +100,19 @@ class FormatsTest extends ClusterFixture {
 
     /** Returns those of the batches in the first answer that has any. */
     private Set<String> codecsOf(String topic, String software, int version) throws IOException {
-        var asked = new FetchTopic().setTopic(topic).setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)));
-        var fetch = new FetchRequestData().setMaxWaitMs(5_000).setMinBytes(200_000).setTopics(List.of(asked));
+        var asked = new FetchTopic()
+                .setTopic(topic)
+                .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)));
+        var fetch =
+                new FetchRequestData().setMaxWaitMs(5_000).setMinBytes(200_000).setTopics(List.of(asked));
         Set<String> codecs = new HashSet<>();
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
-            wire.call(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"), 3);
+            wire.call(
+                    new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"), 3);
             while (codecs.isEmpty()) {
                 var reply = (FetchResponseData) wire.call(fetch, version);
-                FetchResponse.recordsOrFail(reply.responses().get(0).partitions().get(0))
+                FetchResponse.recordsOrFail(
+                                reply.responses().get(0).partitions().get(0))
                         .batches()
                         .forEach(batch -> codecs.add(batch.compressionType().name));
             }

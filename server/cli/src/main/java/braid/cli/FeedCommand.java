@@ -37,7 +37,16 @@ import picocli.CommandLine.Parameters;
 final class FeedCommand {
     private static String text(List<FeedView> feeds) {
         return Output.table(
-                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST", "KAFKA TOPIC", "COMPRESSION", "HEADERS"),
+                List.of(
+                        "FEED",
+                        "TABLES",
+                        "PREFIXES",
+                        "STREAMS",
+                        "LAYOUT",
+                        "EARLIEST",
+                        "KAFKA TOPIC",
+                        "COMPRESSION",
+                        "HEADERS"),
                 feeds.stream()
                         .map(feed -> List.of(
                                 feed.name(),
@@ -46,7 +55,9 @@ final class FeedCommand {
                                 feed.streams(),
                                 feed.layout(),
                                 feed.earliest(),
-                                feed.kafkaTopic() ? "yes" : "no", feed.compression(), feed.headers() ? "yes" : "no"))
+                                feed.kafkaTopic() ? "yes" : "no",
+                                feed.compression(),
+                                feed.headers() ? "yes" : "no"))
                         .toList());
     }
 
@@ -184,7 +195,8 @@ final class FeedCommand {
         @Option(
                 names = "--compression",
                 paramLabel = "CODEC",
-                description = "auto: LZ4 for clients that always have it (a new feed's). none, gzip, lz4 or zstd: for all Kafka consumers.")
+                description =
+                        "auto: LZ4 for clients that always have it (a new feed's). none, gzip, lz4 or zstd: for all Kafka consumers.")
         @Nullable
         String compression;
 
@@ -192,7 +204,8 @@ final class FeedCommand {
                 names = "--headers",
                 paramLabel = "true|false",
                 arity = "1",
-                description = "Whether Kafka records get braid.table, braid.partition and braid.sequence. A new feed's do.")
+                description =
+                        "Whether Kafka records get braid.table, braid.partition and braid.sequence. A new feed's do.")
         @Nullable
         Boolean headers;
 
@@ -201,7 +214,8 @@ final class FeedCommand {
 
         @Override
         void run(BraidClient client) {
-            FeedView feed = client.await(new FeedView.Rules(earliest, compression, headers, unaligned.given).set(client.admin(), name));
+            FeedView feed = client.await(
+                    new FeedView.Rules(earliest, compression, headers, unaligned.given).set(client.admin(), name));
             output().print(feed, text(List.of(feed)));
         }
     }

@@ -1,6 +1,5 @@
 package braid.server;
 
-import braid.model.KafkaFormat;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -12,6 +11,7 @@ import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.ShardMap;
 import braid.node.Node;
 import braid.peer.NodeContext;
