@@ -86,8 +86,8 @@ class BalancingTest extends Story {
     }
 
     @Test
-    void aHeavyShardSplitsWithinASecondAndMergesAfterTheSpike() {
-        start(plan(3, Tuning.DEFAULT, new Balancing(1, 2_000)), 3000, 4);
+    void aFullShardSplitsWithinASecondAndMergesAfterTheSpike() {
+        start(plan(3, Tuning.DEFAULT, new Balancing(1, 8_000, 64)), 3000, 4);
         awaitShards(1);
         SimReader team = team().open();
         pass(10);
@@ -158,6 +158,19 @@ class BalancingTest extends Story {
         await(() -> !nodesWithWrites().contains(set.get(0)));
         save(100, i -> "key" + i);
         assertThat(readToEnd(reader()).changes).hasSize(200);
+    }
+
+    @Test
+    void groupsAndIntakesSpreadOverTheNewNodes() {
+        int nodes = 36;
+        startFollowingLoad(3);
+        IntStream.range(3, nodes).forEach(i -> cluster.addNode());
+
+        await(() -> IntStream.range(0, 12)
+                        .map(shard -> catalog().replicasOf(shard).get(0))
+                        .distinct()
+                        .count()
+                == 12);
     }
 
     private static Plan plan(int nodes, Tuning tuning, Balancing scales) {
