@@ -11,6 +11,7 @@ import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.ShardMap;
 import braid.node.Node;
 import braid.peer.NodeContext;
@@ -54,6 +55,8 @@ public final class FrontendContext {
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
     private volatile Set<Integer> compacted = Set.of();
+    private volatile Map<Integer, KafkaFormat> formats = Map.of();
+    private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
     private volatile ShardMap shardMap = ShardMap.NONE;
@@ -188,6 +191,11 @@ public final class FrontendContext {
         return current != null && current.identity() == table.identity() ? current : table;
     }
 
+    /** Returns a feed's format as the node's catalog has it now. */
+    public KafkaFormat formatOf(Feed feed) {
+        return formats.getOrDefault(feed.id(), feed.kafkaFormat());
+    }
+
     /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
     public boolean isCompacted(Feed feed) {
         return compacted.contains(feed.id());
@@ -245,6 +253,9 @@ public final class FrontendContext {
 
     /** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */
     public CompletableFuture<Boolean> tellWitnesses(long client, List<Delivery> deliveries) {
+        if (!hasWitnesses) {
+            return CompletableFuture.completedFuture(false);
+        }
         List<Reached> offsets = deliveries.stream()
                 .map(each -> new Reached(new Recipient(client, each.feed.identity(), each.stream), each.to))
                 .toList();
@@ -289,6 +300,8 @@ public final class FrontendContext {
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();
+            hasWitnesses = Deliveries.hasWitnessesAmong(catalog.members().size());
+            formats = catalog.kafkaFormats();
         };
         catalog.onChange(copy);
         copy.run();
