@@ -130,9 +130,8 @@ final class ForwardQueue {
     private List<Batch> admitted(int node, Link link, ForwardWindow window, List<Batch> batches) {
         boolean writable = link.isWritable();
         long now = context.loop().nowMicros();
-        long room = now - fullSince.getOrDefault(node, now) < HOLD_MICROS
-                ? HeapShare.HELD_WRITES.of(context.host())
-                : 0;
+        long room =
+                now - fullSince.getOrDefault(node, now) < HOLD_MICROS ? HeapShare.HELD_WRITES.of(context.host()) : 0;
         List<Batch> kept = new ArrayList<>(batches.size());
         Set<Long> heldSessions = new HashSet<>();
         for (Batch batch : batches) {

@@ -170,7 +170,9 @@ public final class Proxy {
         if (sentAt == WRITERS_LEVEL && !context.peers().jammedTogether().isEmpty()) {
             // A detour would jam too. Each of the writer's sessions now tries another proxy.
             BraidException jammed = new BraidException(
-                    ErrorCode.UNAVAILABLE, "The links of node " + context.self() + " have jammed. Try another node.", 10);
+                    ErrorCode.UNAVAILABLE,
+                    "The links of node " + context.self() + " have jammed. Try another node.",
+                    10);
             batches.forEach(batch -> answer(Ack.refusing(batch, jammed)));
             return;
         }

@@ -113,9 +113,7 @@ public final class SlowCheck {
     private void markIfJammed() {
         List<Integer> jammed = context.peers().jammedTogether();
         if (!jammed.isEmpty() && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
-            mark(new MarkSlow(
-                    context.self(),
-                    "Its links to %s jammed together.".formatted(Words.nodes(jammed))));
+            mark(new MarkSlow(context.self(), "Its links to %s jammed together.".formatted(Words.nodes(jammed))));
         }
     }
 

@@ -180,7 +180,8 @@ final class Prober implements Liveness {
     private void lookForJam() {
         if (quickestEcho != Long.MAX_VALUE
                 && (missed || sweepsHeardInARow >= SIGNAL_SWEEPS)
-                && sweepsSinceAsked >= links.patience.sweepsForJam(quickestEcho) - (wasFull || links.jams.hasJustActed() ? 1 : 0)) {
+                && sweepsSinceAsked
+                        >= links.patience.sweepsForJam(quickestEcho) - (wasFull || links.jams.hasJustActed() ? 1 : 0)) {
             onJammed();
         }
     }
