@@ -94,7 +94,7 @@ In runs with moves and trims, `CopiedSource`'s last reader now starts at the lat
 
 ## What remains
 
-- Nothing moves by load. The cluster evens out the number of shards, and merges only on an order.
+- [Balancing by load](balancing.md) came later.
 - A merger opens all its subscriptions anew at each end, and from the earliest each ended shard asks all its successors. Nothing above a few dozen ended shards was run.
 - Groups and Kafka's intakes spread over no more leaders than there are founding shards.
 - If the catalog and one giver of a merge are recovered singly, and that giver takes writes before another returns, the move waits for an operator.
