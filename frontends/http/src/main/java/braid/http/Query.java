@@ -87,6 +87,10 @@ record Query(
     }
 
     static Query of(Exchange exchange) {
+        return of(exchange, exchange.parameter("worker", WorkerId::parse));
+    }
+
+    static Query of(Exchange exchange, Optional<WorkerId> worker) {
         Format format = exchange.parameter("format", Format::named)
                 .or(() -> exchange.header(HttpHeaderNames.ACCEPT).map(Format::accepted))
                 .orElse(Format.PAGE);
@@ -100,7 +104,7 @@ record Query(
                         .or(() -> exchange.parameter("from", Query::withZoneSign))
                         .orElse("earliest"),
                 exchange.parameter("group", text -> text),
-                exchange.parameter("worker", WorkerId::parse),
+                worker,
                 exchange.parameter("stream", Values.between(0, Limits.STREAMS - 1)),
                 exchange.parameter("partition", Values.between(0, Limits.PARTITIONS - 1)),
                 exchange.parameter("until_now", Values::flag).orElse(wait.isZero()),

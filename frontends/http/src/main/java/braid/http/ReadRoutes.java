@@ -46,6 +46,7 @@ final class ReadRoutes {
     void addTo(Routes routes) {
         routes.add(GET, "/v1/feeds/{feed}/changes", this::read, Query.parameters());
         routes.add(GET, "/v1/tables/{table}/changes", this::read, Query.parameters());
+        routes.add(POST, "/v1/feeds/{feed}/pages", this::commitAndRead, "group", "until_now", "limit", "wait");
         routes.add(GET, "/v1/groups", ReadRoutes::list);
         routes.add(GET, "/v1/groups/{group}", ReadRoutes::show);
         routes.add(POST, "/v1/groups/{group}/checkpoints", this::commit);
@@ -78,6 +79,13 @@ final class ReadRoutes {
                 new ResponsePump(site, exchange, query, reader, null).start();
             });
         }
+    }
+
+    private void commitAndRead(Exchange exchange) {
+        Body commit = new Body(exchange, "worker", "streams");
+        WorkerId worker = WorkerId.parse(commit.text("worker"));
+        Query query = Query.of(exchange, Optional.of(worker));
+        new WorkerRequest(site, exchange, query.group().orElseThrow(), worker).commitAndRead(commit, query);
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */

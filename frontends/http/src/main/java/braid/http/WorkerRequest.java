@@ -70,6 +70,7 @@ final class WorkerRequest {
     /** What a page has after its changes. */
     private record PageEnding(
             Commit commit,
+            @JsonInclude(NON_NULL) @Nullable Boolean committed,
             boolean finished,
             @JsonInclude(NON_NULL) @Nullable String trimmedThrough,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> snapshotsComplete) {}
@@ -97,6 +98,9 @@ final class WorkerRequest {
     private long leaseEnd = Long.MIN_VALUE;
 
     private boolean hasParked;
+
+    /** How the commit that came with this read has fared, if there was one. */
+    private @Nullable Committed carried;
 
     WorkerRequest(Site site, Exchange exchange, String group, WorkerId id) {
         this.site = site;
@@ -137,14 +141,7 @@ final class WorkerRequest {
     }
 
     CompletableFuture<?> commit(Body body) {
-        List<Report> reports = body.objects("streams", "stream", "epoch", "cursor").stream()
-                .map(each -> report(
-                        each.number("stream"),
-                        parseEpoch(each.text("epoch")),
-                        Tenure.HELD,
-                        Cursor.parse(each.text("cursor"))))
-                .toList();
-        return sync(Purpose.COMMIT, reports).thenApply(synced -> {
+        return sync(Purpose.COMMIT, reportsIn(body)).thenApply(synced -> {
             if (!synced.committed()) {
                 throw new BraidException(
                         ErrorCode.FENCED, "The worker has lost a stream of this page, whose checkpoint did not move.");
@@ -154,17 +151,38 @@ final class WorkerRequest {
     }
 
     void read(Query query) {
-        read(query, List.of());
+        read(query, sync(Purpose.READ, List.of()));
     }
 
-    private void read(Query query, List<Report> released) {
-        exchange.when(sync(Purpose.READ, released), synced -> {
+    /**
+     * Commits a page and reads the next, with one write to the group. A stream that the worker has lost does not fail the request,
+     * since the first try of a repeated one may have let that stream go.
+     */
+    void commitAndRead(Body commit, Query query) {
+        read(query, sync(Purpose.READ, reportsIn(commit)).thenApply(synced -> {
+            carried = new Committed(synced.committed(), id.after(synced.logEnd()).toString());
+            return synced;
+        }));
+    }
+
+    private static List<Report> reportsIn(Body commit) {
+        return commit.objects("streams", "stream", "epoch", "cursor").stream()
+                .map(each -> report(
+                        each.number("stream"),
+                        parseEpoch(each.text("epoch")),
+                        Tenure.HELD,
+                        Cursor.parse(each.text("cursor"))))
+                .toList();
+    }
+
+    private void read(Query query, CompletableFuture<Synced> asked) {
+        exchange.when(asked, synced -> {
             synced.trimmedThrough().ifPresent(exchange::tellOfTrim);
             List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
             if (exchange.hasEnded()) {
                 return; // The client may be at work on the answer to a later request.
             } else if (!revoked.isEmpty() && !exchange.isHead()) {
-                read(query, revoked);
+                read(query, sync(Purpose.READ, revoked));
             } else if (synced.grants().isEmpty()) {
                 awaitStreams(query, synced);
             } else {
@@ -421,7 +439,7 @@ final class WorkerRequest {
                     .toList();
             ((Answer.Page) answer)
                     .endWith(new PageEnding(
-                            new Commit(id.toString(), streams), finished, exchange.trimmedThrough(), atMarks));
+                            new Commit(carried == null ? id.toString() : carried.worker, streams), carried == null ? null : carried.committed, finished, exchange.trimmedThrough(), atMarks));
         }
     }
 }

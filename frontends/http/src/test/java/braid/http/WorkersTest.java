@@ -77,6 +77,26 @@ final class WorkersTest extends FrontendFixture {
     }
 
     @Test
+    void aCommitRidesOnTheNextReadAndItsRepeatGivesTheSameChanges() {
+        curl.post(changes, lines(0, 100)).ok();
+        String first = join("");
+        String commit = page(curl, first).get("commit").toString();
+        String second = join("");
+        curl.post(changes, lines(100, 200)).ok();
+        String next = "/v1/feeds/" + table + "/pages?until_now=true&group=" + table;
+
+        JsonNode kept = node(1).post(next, commit).ok();
+        JsonNode repeated = node(2).post(next, commit).ok();
+
+        assertThat(kept.get("committed").asBoolean()).isTrue();
+        assertThat(repeated.get("committed").asBoolean()).isFalse();
+        assertThat(values(repeated)).isNotEmpty().containsExactlyInAnyOrderElementsOf(values(kept));
+        List<String> later = new ArrayList<>(values(kept));
+        later.addAll(values(page(curl, second)));
+        assertThat(later).containsExactlyInAnyOrderElementsOf(numbers(100, 200));
+    }
+
+    @Test
     void aSilentWorkerIsFencedWhileOneThatWaitsForAPageStays() {
         curl.post(changes, lines(0, 100)).ok();
         String silent = join(", \"session\": \"2s\"");

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -132,17 +134,24 @@ final class SimHttpTeam {
                 http.attempt("DELETE " + GROUP + "/workers?worker=" + id, "", left -> http.host.kill());
                 return;
             }
-            Map<Integer, Cursor> committedBefore = Map.copyOf(committed);
-            String request = "GET /v1/feeds/%s/changes?group=http-team&wait=2s&limit=%d%s"
+            String own = whole ? "from=" + start() : "worker=" + id;
+            read("GET /v1/feeds/" + feed.name() + "/changes?" + own + "&", "", page -> List.of());
+        }
+
+        /** {@code onPage} gives the cursors that this request has committed, which its page must honour too. */
+        private void read(String route, String body, Function<JsonNode, List<Cursor>> onPage) {
+            Map<Integer, Cursor> committedBefore = new HashMap<>(committed);
+            String request = "%sgroup=http-team&wait=2s&limit=%d%s"
                     .formatted(
-                            feed.name(),
+                            route,
                             cluster.pick(List.of(20, 1000)),
-                            whole ? "&from=" + start() : "&worker=" + id + "&until_now=" + (random.nextInt(4) == 0));
+                            whole ? "" : "&until_now=" + (random.nextInt(4) == 0));
             List<Write> dueAlone = workersHired == 1 && !whole ? unprocessed().toList() : List.of();
-            http.call(request, "", page -> {
+            http.call(request, body, page -> {
                 if (isRefused(page)) {
                     return;
                 }
+                onPage.apply(page).forEach(at -> committedBefore.put(at.stream(), at));
                 // A second worker may have joined while the request was on its way.
                 List<Write> due = workersHired == 1 ? dueAlone : List.of();
                 page.at("/commit/streams").forEach(held -> epochs.merge(streamOf(held), epochOf(held), Math::max));
@@ -186,20 +195,29 @@ final class SimHttpTeam {
             String body = whole
                     ? "{\"feed\":\"%s\",\"cursor\":\"%s\"}".formatted(feed.name(), SimHttp.cursorOf(page))
                     : page.required("commit").toString();
+            Supplier<List<Cursor>> onSaved = () -> {
+                check(
+                        !outdated || losses.mayHaveLostCheckpoints(),
+                        "A worker committed a stream that another had been given",
+                        body);
+                page.required("changes").forEach(change -> committedWrites.add(http.identify(change)));
+                List<Cursor> saved = places.stream().map(SimHttp::cursorOf).toList();
+                saved.forEach(at -> committed.merge(at.stream(), at, (old, now) -> old.compareTo(now) < 0 ? now : old));
+                return saved;
+            };
+            if (!whole && !leaving && random.nextBoolean()) {
+                read("POST /v1/feeds/" + feed.name() + "/pages?", body, next -> {
+                    id = next.at("/commit/worker").asText();
+                    return next.required("committed").asBoolean() ? onSaved.get() : List.of();
+                });
+                return;
+            }
             http.call("POST " + GROUP + "/checkpoints", body, answer -> {
                 if (whole && losses.wasRolledBack() && SimHttp.errorIn(answer) == ErrorCode.NOT_FOUND) {
                     read(); // The snapshot has the page's changes, but not the group.
                 } else if (!isRefused(answer)) {
-                    check(
-                            !outdated || losses.mayHaveLostCheckpoints(),
-                            "A worker committed a stream that another had been given",
-                            body);
                     id = whole ? id : answer.required("worker").asText();
-                    page.required("changes").forEach(change -> committedWrites.add(http.identify(change)));
-                    places.stream()
-                            .map(SimHttp::cursorOf)
-                            .forEach(at ->
-                                    committed.merge(at.stream(), at, (old, now) -> old.compareTo(now) < 0 ? now : old));
+                    var unused = onSaved.get();
                     read();
                 }
             });

@@ -44,7 +44,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         /** Compressed lines. */
         GZIP,
         PAGES,
-        /** Pages of the streams that a group gives each worker, and a commit after each. */
+        /** Pages of the streams that a group gives each worker, each asked for with the last one's commit. */
         WORKERS;
 
         boolean isPaged() {
@@ -69,7 +69,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     private final Channel channel;
     private String from;
     private String worker = "";
-    private boolean posting;
+    private boolean joining;
     private byte[] reading = {};
     private boolean refused;
     private boolean ended;
@@ -127,7 +127,8 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     @Override
     public void channelActive(ChannelHandlerContext context) {
         if (form == Form.WORKERS) {
-            post(context.channel(), "workers", "{\"feed\": \"" + source.feed + "\"}");
+            joining = true;
+            send(context.channel(), HttpMethod.POST, "/v1/groups/" + source.group + "/workers", "{\"feed\": \"" + source.feed + "\"}");
         } else {
             ask(context.channel());
         }
@@ -145,7 +146,8 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         if (ended && (refused || !form.isPaged())) {
             throw new IOException("The answer ended: " + unread.toString(UTF_8));
         }
-        if (ended && posting) {
+        if (ended && joining) {
+            joining = false;
             worker = JsonChanges.MAPPER
                     .readTree(unread.toString(UTF_8))
                     .path("worker")
@@ -178,13 +180,8 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         send(through, HttpMethod.GET, "/v1/feeds/" + source.feed + "/changes?" + query, "");
     }
 
-    private void post(Channel through, String what, String body) {
-        send(through, HttpMethod.POST, "/v1/groups/" + source.group + "/" + what, body);
-    }
-
     private void send(Channel through, HttpMethod method, String path, String body) {
         ended = false;
-        posting = method.equals(HttpMethod.POST);
         HttpRequest request =
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.copiedBuffer(body, US_ASCII));
         request.headers()
@@ -222,7 +219,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
                 }
             });
         } else if (ended && form == Form.WORKERS) {
-            post(channel, "checkpoints", changes.commit());
+            send(channel, HttpMethod.POST, "/v1/feeds/" + source.feed + "/pages?limit=100000&group=" + source.group, changes.commit());
         } else if (ended) {
             from = new String(changes.cursor(), US_ASCII);
             ask(channel);
