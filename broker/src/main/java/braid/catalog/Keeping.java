@@ -4,9 +4,11 @@ import braid.model.BraidException;
 import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +47,19 @@ public record Keeping(
         return feed.isTable() && of(catalog, feed.id()).compaction != null;
     }
 
-    /** Returns the ids of the tables whose topics are compacted. */
-    public static Set<Integer> compactedIn(Catalog catalog) {
-        return catalog.all(KIND, "").stream()
-                .filter(each -> each.compaction != null)
-                .map(Keeping::table)
-                .collect(Collectors.toUnmodifiableSet());
+    /** Returns the ids of the tables whose topics are compacted. The set follows the catalog, and any thread may read it. */
+    public static Set<Integer> followCompacted(Catalog catalog) {
+        Set<Integer> tables = ConcurrentHashMap.newKeySet();
+        Consumer<Keeping> note = keeping -> {
+            if (keeping.compaction != null) {
+                tables.add(keeping.table);
+            } else {
+                tables.remove(keeping.table);
+            }
+        };
+        catalog.all(KIND, "").forEach(note);
+        catalog.onChange(KIND, table -> note.accept(of(catalog, Integer.parseInt(table))));
+        return Collections.unmodifiableSet(tables);
     }
 
     /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */

@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Finds the offset at the beginning of a partition, at its end, or at a time. */
 final class Seeks {
@@ -39,19 +40,13 @@ final class Seeks {
             Call<?> call, String topic, ListOffsetsPartition asked) {
         int stream = asked.partitionIndex();
         long time = asked.timestamp();
-        CompletableFuture<ListOffsetsPartitionResponse> answer = time < EARLIEST_TIMESTAMP
+        CompletableFuture<ListOffsetsPartitionResponse> answer = time < ListOffsetsRequest.MAX_TIMESTAMP
                 ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
                 : call.caller()
                         .topic(topic, stream)
                         .thenCompose(feed -> call.caller()
                                 .outages
-                                .either(
-                                        feed,
-                                        stream,
-                                        () -> time >= 0
-                                                ? TimeSearch.find(call, feed, stream, time)
-                                                : atEdge(call, feed, stream, time),
-                                        Outages::refusal));
+                                .either(feed, stream, () -> find(call, feed, stream, time), Outages::refusal));
         return KafkaErrors.orElse(answer, why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
@@ -59,6 +54,14 @@ final class Seeks {
                     return refusal(KafkaErrors.ofReading(why));
                 })
                 .thenApply(found -> found.setPartitionIndex(stream));
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> find(
+            Call<?> call, Feed feed, int stream, long time) {
+        if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
+            return TimeSearch.findGreatest(call, feed, stream);
+        }
+        return time >= 0 ? TimeSearch.find(call, feed, stream, Goal.TIMESTAMP, time) : atEdge(call, feed, stream, time);
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(

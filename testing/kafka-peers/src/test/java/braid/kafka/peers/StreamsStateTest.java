@@ -3,6 +3,7 @@ package braid.kafka.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.Program;
+import braid.model.Feed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,6 +73,12 @@ class StreamsStateTest extends Peers {
                     .hasSize(2)
                     .noneMatch(member -> member.assignment().topicPartitions().isEmpty());
         }
+        try (var purged = consumerOf(kafkaServers(), repartitionTopic())) {
+            await(
+                    "the deletion of repartitioned records",
+                    () -> purged.beginningOffsets(purged.assignment()).values().stream()
+                            .allMatch(start -> start > 0));
+        }
         Map<String, Map<String, String>> results = new HashMap<>();
         for (String topic : ShopApplication.RESULTS) {
             results.put(topic, stateOf(kafkaServers(), topic));
@@ -107,6 +114,14 @@ class StreamsStateTest extends Peers {
                 }
             }
         }
+    }
+
+    private String repartitionTopic() {
+        return braid.await(braid.admin().list()).stream()
+                .map(Feed::name)
+                .filter(name -> name.endsWith("-repartition"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void order(int round) {
