@@ -4,6 +4,8 @@ import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
@@ -39,6 +41,7 @@ final class Partition {
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
     private final Set<AskedPartition> quiet = new LinkedHashSet<>();
     private long end;
+    private long readThrough = Stamps.NONE;
     private @Nullable CompletableFuture<Void> nextRecords;
 
     Partition(BatchCache cache, Claim claim) {
@@ -59,6 +62,10 @@ final class Partition {
         return numbering.positionOf(offset) <= end;
     }
 
+    KafkaFormat format() {
+        return cache.broker.context.formatOf(feed);
+    }
+
     boolean isCompacted() {
         return cache.broker.context.isCompacted(feed) && numbering.gaps().isEmpty();
     }
@@ -72,6 +79,23 @@ final class Partition {
             end = position;
             wakeQuiet();
         }
+    }
+
+    /** Hears from a filler that the end lies beyond every change up to a stamp. */
+    void onRead(long stamp) {
+        if (stamp > readThrough) {
+            readThrough = stamp;
+            endChecks.onRead();
+        }
+    }
+
+    boolean hasReadThrough(long stamp) {
+        return readThrough >= stamp;
+    }
+
+    /** Returns whether a filler is about to receive the latest changes. */
+    boolean isFollowed() {
+        return fillers.stream().anyMatch(CacheFiller::isFollowing);
     }
 
     /** The refusal makes each consumer claim anew, and so have its offset checked. */
@@ -175,7 +199,7 @@ final class Partition {
                 if (filler == null || !filler.fill(position, into, encodes)) {
                     return;
                 }
-            } else if (into.offer(next)) {
+            } else if (into.offer(next, cache)) {
                 position = next.end();
             } else {
                 return;
