@@ -160,7 +160,8 @@ final class WorkerRequest {
      */
     void commitAndRead(Body commit, Query query) {
         read(query, sync(Purpose.READ, reportsIn(commit)).thenApply(synced -> {
-            carried = new Committed(synced.committed(), id.after(synced.logEnd()).toString());
+            carried =
+                    new Committed(synced.committed(), id.after(synced.logEnd()).toString());
             return synced;
         }));
     }
@@ -439,7 +440,11 @@ final class WorkerRequest {
                     .toList();
             ((Answer.Page) answer)
                     .endWith(new PageEnding(
-                            new Commit(carried == null ? id.toString() : carried.worker, streams), carried == null ? null : carried.committed, finished, exchange.trimmedThrough(), atMarks));
+                            new Commit(carried == null ? id.toString() : carried.worker, streams),
+                            carried == null ? null : carried.committed,
+                            finished,
+                            exchange.trimmedThrough(),
+                            atMarks));
         }
     }
 }

@@ -117,7 +117,23 @@ final class RandomRequests {
         String feed = "/v1/feeds/" + table;
         String write = "/v1/tables/" + table + "/changes";
         return switch (random.nextInt(13)) {
-            case 12 -> request("POST", feed + "/pages?wait=1ms&group=g", object("worker", "\"0123456789abcdef\"", "streams", "[" + object("stream", pick(NUMBERS), "epoch", '"' + pick(NUMBERS) + '"', "cursor", '"' + cursor() + '"') + "]"));
+            case 12 ->
+                request(
+                        "POST",
+                        feed + "/pages?wait=1ms&group=g",
+                        object(
+                                "worker",
+                                "\"0123456789abcdef\"",
+                                "streams",
+                                "["
+                                        + object(
+                                                "stream",
+                                                pick(NUMBERS),
+                                                "epoch",
+                                                '"' + pick(NUMBERS) + '"',
+                                                "cursor",
+                                                '"' + cursor() + '"')
+                                        + "]"));
             case 0, 1, 2 -> request(pick("GET", "GET", "HEAD"), feed + "/changes?wait=1ms" + readParameters(), "");
             case 3, 4, 5 -> request("POST", write, changes());
             case 6 -> request("POST", write + "?writer=" + writer + "&number=" + pick(NUMBERS), changes());

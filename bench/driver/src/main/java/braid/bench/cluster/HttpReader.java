@@ -128,7 +128,11 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     public void channelActive(ChannelHandlerContext context) {
         if (form == Form.WORKERS) {
             joining = true;
-            send(context.channel(), HttpMethod.POST, "/v1/groups/" + source.group + "/workers", "{\"feed\": \"" + source.feed + "\"}");
+            send(
+                    context.channel(),
+                    HttpMethod.POST,
+                    "/v1/groups/" + source.group + "/workers",
+                    "{\"feed\": \"" + source.feed + "\"}");
         } else {
             ask(context.channel());
         }
@@ -219,7 +223,11 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
                 }
             });
         } else if (ended && form == Form.WORKERS) {
-            send(channel, HttpMethod.POST, "/v1/feeds/" + source.feed + "/pages?limit=100000&group=" + source.group, changes.commit());
+            send(
+                    channel,
+                    HttpMethod.POST,
+                    "/v1/feeds/" + source.feed + "/pages?limit=100000&group=" + source.group,
+                    changes.commit());
         } else if (ended) {
             from = new String(changes.cursor(), US_ASCII);
             ask(channel);
