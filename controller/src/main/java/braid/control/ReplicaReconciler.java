@@ -17,6 +17,7 @@ import braid.placement.LeaderHandover;
 import braid.raft.FollowerView;
 import braid.raft.Members;
 import braid.raft.Role;
+import braid.recovery.Succession;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
@@ -129,7 +130,8 @@ final class ReplicaReconciler {
         return replica.role() == Role.LEADER
                 && holding != null
                 && (holding.isMoving() || !isAt(replica, holding.replicas()))
-                && !isBeingTakenOver(replica);
+                && !isBeingTakenOver(replica)
+                && !Succession.isUnrecorded(catalog, replica);
     }
 
     private static boolean isAt(ReplicaStatus leader, List<Integer> nodes) {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,10 @@ public final class ReplicaAssigner {
     private final Editor editor;
     private final Surveyor surveyor;
     private final RangeMover mover;
+
+    /** Whether a leader is of an era that the cluster may yet overrule. */
+    private final Predicate<ReplicaStatus> isRival;
+
     private final StalledCopies stalls = new StalledCopies();
     private int nodesSeen = Integer.MAX_VALUE;
     private long gatherUntil = Long.MIN_VALUE;
@@ -69,7 +74,13 @@ public final class ReplicaAssigner {
     private long planAgainAt = Long.MAX_VALUE;
 
     public ReplicaAssigner(
-            NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor, RangeMover mover) {
+            NodeContext context,
+            CatalogCopy catalog,
+            Editor editor,
+            Surveyor surveyor,
+            RangeMover mover,
+            Predicate<ReplicaStatus> isRival) {
+        this.isRival = isRival;
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
@@ -117,9 +128,11 @@ public final class ReplicaAssigner {
     }
 
     /** No copy gets past damage in a shard's only replica, so such a move must not keep other shards from their turn. */
-    private static boolean canBeCopied(int shard, Census census) {
+    private boolean canBeCopied(int shard, Census census) {
         ReplicaStatus leader = census.leaderOf(shard);
-        return leader != null && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
+        return leader != null
+                && !isRival.test(leader)
+                && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
     }
 
     private CompletableFuture<Boolean> isQuiet() {

@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove.Successor;
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.ShardMap;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
+import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
-/** A Kafka partition lies in shard 0 and in shard 2, which ends and is then recovered empty. */
+/** An ended shard that has no change is still evidence of a loss, while shard 0 keeps changes from before its end. */
 class RetiredLossTest extends Story {
     private static final List<Integer> SAFE = List.of(0, 1, 2);
     private static final List<Integer> DOOMED = List.of(3, 4, 5);
@@ -49,8 +54,36 @@ class RetiredLossTest extends Story {
         await(() -> map().range(2) == null);
     }
 
-    private void loseAnEndedShard() {
+    @Test
+    void aCursorOfDisksThatWereRolledBackStaysUnsafe() {
+        startWithTwoShards();
+        world.await(cluster.operator.writer().put("orders", keyIn(0), "kept"));
+        List<SimDisk.Image> copies = backUp();
+        world.await(cluster.operator.writer().put("orders", keyIn(0), "lost"));
+        Cursor lost =
+                read(ReadOptions.feed("orders").wholeFeed().untilNow()).get(1).cursor();
+        cluster.nodes.forEach(node -> node.host.crash());
+        for (SimNode node : cluster.nodes) {
+            node.host.disk().restore(copies.get(node.id()));
+            node.restart();
+        }
+        awaitHealth();
+        move(1, SAFE);
+
+        pass(2 * STAY_SECONDS);
+
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(ReadOptions.feed("orders").from(Start.after(lost)).untilNow()));
+    }
+
+    private void startWithTwoShards() {
         start(new Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(new Moves(true, STAY_SECONDS * 1_000_000L))), 20, 1);
+    }
+
+    /** The Kafka partition also lies in shard 2, which ends and is then recovered empty. */
+    private void loseAnEndedShard() {
+        startWithTwoShards();
         DOOMED.forEach(id -> cluster.addNode());
         await(() -> leaderOf(Catalog.SHARD).node().context().catalog().nodes() == 6);
         awaitHealth();
