@@ -141,7 +141,7 @@ final class SimHttpTeam {
         /** {@code onPage} gives the cursors that this request has committed, which its page must honour too. */
         private void read(String route, String body, Function<JsonNode, List<Cursor>> onPage) {
             Map<Integer, Cursor> committedBefore = new HashMap<>(committed);
-            String request = "%sgroup=http-team&wait=2s&limit=%d%s"
+            String request = "%sgroup=http-team&wait=2s&limit=%s%s"
                     .formatted(
                             route,
                             cluster.pick(List.of(20, 1000)),
