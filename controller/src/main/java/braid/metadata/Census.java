@@ -1,11 +1,11 @@
 package braid.metadata;
 
-import braid.protocol.AdminProtocol.NodeWork;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.metadata.ControlProtocol.Losses;
 import braid.metadata.ControlProtocol.Report;
+import braid.protocol.AdminProtocol.NodeWork;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import braid.shard.LostTables;
@@ -123,7 +123,10 @@ public final class Census {
         Report report = reports.get(node);
         return report == null
                 ? null
-                : new NodeWork(report.usage().cpuPercent(), report.usage().writtenBytes(), report.usage().sentBytes());
+                : new NodeWork(
+                        report.usage().cpuPercent(),
+                        report.usage().writtenBytes(),
+                        report.usage().sentBytes());
     }
 
     public Losses lossesOf(int node) {

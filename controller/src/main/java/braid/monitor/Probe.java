@@ -144,8 +144,8 @@ final class Probe {
                 false,
                 false,
                 List.of(),
-(int) context.counters().valueOf("cpu_percent"),
-shards.writtenBytesPerSecond());
+                (int) context.counters().valueOf("cpu_percent"),
+                shards.writtenBytesPerSecond());
     }
 
     private Seen health(long free, ValueTroubles valueTroubles) {
@@ -184,8 +184,8 @@ shards.writtenBytesPerSecond());
                         .isUnexplained(catalog.recoveries().size()),
                 context.counters().waitingProducers().anyLately(),
                 valueTroubles.all(),
-(int) context.counters().valueOf("cpu_percent"),
-shards.writtenBytesPerSecond());
+                (int) context.counters().valueOf("cpu_percent"),
+                shards.writtenBytesPerSecond());
     }
 
     private boolean isCalm() {

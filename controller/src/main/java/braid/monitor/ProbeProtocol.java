@@ -50,8 +50,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             boolean rolledBack,
             boolean waitingProducers,
             List<ValueTrouble> valueTroubles,
-int cpuPercent,
-long writtenBytesPerSecond)
+            int cpuPercent,
+            long writtenBytesPerSecond)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */

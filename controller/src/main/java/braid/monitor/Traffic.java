@@ -69,7 +69,12 @@ final class Traffic {
                             seen.node(), Arrays.stream(tally.rates()).sum(), Long::sum));
         }
         return sighting.nodes.stream()
-                .map(seen -> new NodeLoad(seen.node(), rates.getOrDefault(seen.node(), 0L), seen.freeBytes(), seen.cpuPercent(), seen.writtenBytesPerSecond()))
+                .map(seen -> new NodeLoad(
+                        seen.node(),
+                        rates.getOrDefault(seen.node(), 0L),
+                        seen.freeBytes(),
+                        seen.cpuPercent(),
+                        seen.writtenBytesPerSecond()))
                 .toList();
     }
 

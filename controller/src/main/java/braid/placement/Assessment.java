@@ -206,7 +206,7 @@ public final class Assessment {
                 catalog.ignoredIn(card),
                 census.isDiskHung(node) && !census.isDiskFull(node),
                 census.versionOf(node),
- census.workOf(node));
+                census.workOf(node));
     }
 
     private ShardStatus assess(Holding holding) {

@@ -1,8 +1,8 @@
 package braid.protocol;
 
-import braid.protocol.AdminProtocol.MoveStatus;
 import braid.link.Request;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.StatsProtocol.Counter;
 import braid.wire.Message;

@@ -1,8 +1,8 @@
 package braid.http;
 
+import braid.json.UseView;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.MoveStatus;
-import braid.json.UseView;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
 import braid.protocol.MonitorProtocol.Metrics;
@@ -142,12 +142,14 @@ final class Exposition {
 
     /** Before the first move there is one series without labels, so that a graph shows 0 and not a gap. */
     private void addMoves(List<MoveStatus> moves) {
-        List<MoveStatus> done = moves.stream().filter(move -> move.doneAtMs() != 0).toList();
+        List<MoveStatus> done =
+                moves.stream().filter(move -> move.doneAtMs() != 0).toList();
         gauge("cluster_moves_under_way", moves.size() - done.size());
         gauges(
                 "cluster_move_timestamp_seconds",
                 done.isEmpty() ? List.of(new MoveStatus(List.of(), List.of(), "", 0)) : done,
-                move -> Labels.of("from", Words.ranges(move.from()), "to", Words.ranges(move.to()), "reason", move.reason()),
+                move -> Labels.of(
+                        "from", Words.ranges(move.from()), "to", Words.ranges(move.to()), "reason", move.reason()),
                 move -> move.doneAtMs() / 1e3);
     }
 

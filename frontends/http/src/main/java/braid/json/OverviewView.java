@@ -22,7 +22,7 @@ public record OverviewView(
         List<FeedRates> feeds,
         @Nullable List<Group> groups,
         List<FindingView> findings,
- List<MoveStatus> moves) {
+        List<MoveStatus> moves) {
 
     public record Node(
             int id,
@@ -35,8 +35,8 @@ public record OverviewView(
             int leads,
             @Nullable Long rate,
             @Nullable Long freeBytes,
-@Nullable Integer cpuPercent,
-@Nullable Long writtenBytesPerSecond) {
+            @Nullable Integer cpuPercent,
+            @Nullable Long writtenBytesPerSecond) {
 
         static Node of(NodeStatus node, @Nullable NodeLoad load) {
             return new Node(
@@ -50,8 +50,8 @@ public record OverviewView(
                     node.leads(),
                     load == null ? null : load.rate(),
                     load == null || load.freeBytes() < 0 ? null : load.freeBytes(),
-load == null ? null : load.cpuPercent(),
-load == null ? null : load.writtenBytesPerSecond());
+                    load == null ? null : load.cpuPercent(),
+                    load == null ? null : load.writtenBytesPerSecond());
         }
     }
 
@@ -95,6 +95,6 @@ load == null ? null : load.writtenBytesPerSecond());
                 overview.feeds(),
                 groups == null ? null : groups.stream().map(Group::of).toList(),
                 overview.findings().stream().map(FindingView::of).toList(),
-overview.status().moves());
+                overview.status().moves());
     }
 }

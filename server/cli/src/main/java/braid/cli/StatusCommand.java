@@ -1,6 +1,5 @@
 package braid.cli;
 
-import braid.protocol.AdminProtocol.NodeWork;
 import static java.util.stream.Collectors.joining;
 
 import braid.client.BraidClient;
@@ -9,6 +8,7 @@ import braid.local.LocalCluster;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.NodeWork;
 import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.AdminProtocol.Stalled;
 import java.util.List;
@@ -75,7 +75,18 @@ final class StatusCommand extends ClientCommand {
         text.append("Version: ").append(status.version()).append('\n');
         text.append('\n')
                 .append(Output.table(
-                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "VERSION", "REPLICAS", "LEADS", "CPU", "WRITTEN", "SENT", "SAFE TO STOP"),
+                        List.of(
+                                "NODE",
+                                "ADDRESS",
+                                "ZONE",
+                                "STATE",
+                                "VERSION",
+                                "REPLICAS",
+                                "LEADS",
+                                "CPU",
+                                "WRITTEN",
+                                "SENT",
+                                "SAFE TO STOP"),
                         status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
         status.moves().forEach(move -> text.append(ShardCommand.describe(move)).append('\n'));

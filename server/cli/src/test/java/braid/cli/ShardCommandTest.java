@@ -1,14 +1,14 @@
 package braid.cli;
 
-import java.nio.charset.StandardCharsets;
-import java.net.URI;
-import java.io.InputStream;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,7 +40,8 @@ class ShardCommandTest {
                     .contains("moved shard 0 to shards 12-13: an operator's split")
                     .containsPattern("up .* \\d+% +[.\\d]+ MiB/s");
             assertThat(get(cluster, "/metrics"))
-                    .contains("braid_cluster_move_timestamp_seconds{from=\"0\",reason=\"an operator's split\",to=\"12-13\"}");
+                    .contains(
+                            "braid_cluster_move_timestamp_seconds{from=\"0\",reason=\"an operator's split\",to=\"12-13\"}");
             assertThat(get(cluster, "/v1/overview")).contains("an operator's split", "cpu_percent");
             assertThat(shell.run("feed", "show", "orders").succeeded()).containsPattern("0 +1 +15 +orders");
             assertThat(shell.run("doctor").succeeded()).contains("16 shards");
@@ -58,7 +59,8 @@ class ShardCommandTest {
     }
 
     private static String get(LocalCluster cluster, String path) throws IOException {
-        try (InputStream body = URI.create("http://" + cluster.httpAddress(0) + path).toURL().openStream()) {
+        try (InputStream body =
+                URI.create("http://" + cluster.httpAddress(0) + path).toURL().openStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         }
     }

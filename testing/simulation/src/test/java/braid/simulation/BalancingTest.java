@@ -88,7 +88,9 @@ class BalancingTest extends Story {
             writer.write(orders, cluster.pick(keys), value);
             world.runFor(10_000);
         }
-        assertThat(status().nodes()).allSatisfy(node -> assertThat(node.load().writtenBytesPerSecond()).isBetween(150_000L, 400_000L));
+        assertThat(status().nodes())
+                .allSatisfy(
+                        node -> assertThat(node.load().writtenBytesPerSecond()).isBetween(150_000L, 400_000L));
     }
 
     @Test
