@@ -185,6 +185,18 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | ShareGroupHeartbeat | 1 | `error_code` | The outcome. |
 | ShareGroupHeartbeat | 1 | `error_message` | The cause of an error. |
 | ShareGroupHeartbeat | 1 | `member_id`, `member_epoch`, `heartbeat_interval_ms`, `assignment.topic_partitions.topic_id`, `assignment.topic_partitions.partitions` | Unset. The error is always `UNSUPPORTED_VERSION`, as from a Kafka that has share groups turned off. |
+| DescribeLogDirs | 1-5 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
+| DescribeLogDirs | 3-5 | `error_code` | The outcome. |
+| DescribeLogDirs | 1-5 | `results.error_code` | The outcome. |
+| DescribeLogDirs | 1-5 | `results.log_dir` | The node's data folder. |
+| DescribeLogDirs | 1-5 | `results.topics.name`, `results.topics.partitions.partition_index` | The tables' partitions that the token may see and that have a shard on this node. |
+| DescribeLogDirs | 1-5 | `results.topics.partitions.partition_size` | An estimate, since partitions share files: the table's bytes in the node's history files, divided by the numbers of changes. It leaves out the newest window, and compacted values. |
+| DescribeLogDirs | 1-5 | `results.topics.partitions.offset_lag`, `results.topics.partitions.is_future_key` | 0 and false, as on Kafka for a replica that is not being moved between folders. |
+| DescribeLogDirs | 4-5 | `results.total_bytes` | -1, "unknown". |
+| DescribeLogDirs | 4-5 | `results.usable_bytes` | The disk's free bytes. |
+| DescribeLogDirs | 5 | `results.is_cordoned` | Whether the node is being drained. |
+| ListPartitionReassignments | 0 | `throttle_time_ms`, `error_code`, `error_message` | 0 and no error. |
+| ListPartitionReassignments | 0 | `topics.name`, `topics.partitions.partition_index`, `topics.partitions.replicas`, `topics.partitions.adding_replicas`, `topics.partitions.removing_replicas` | No entries: no client can reassign a partition. |
 | InitProducerId | 0-4 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | InitProducerId | 0-4 | `error_code` | The outcome. |
 | InitProducerId | 0-4 | `producer_id`, `producer_epoch` | A new id, with epoch 0. |

@@ -1,12 +1,13 @@
 package braid.protocol;
 
+import braid.wire.Message;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What Kafka's clients may do to a table's topic, beyond what {@link TableProtocol} has. Tags 1760 and 1761. Both are safe to repeat. */
+/** What Kafka's clients may do to a table's topic, beyond what {@link TableProtocol} has. Tags 1760 to 1763. All are safe to repeat. */
 public final class TopicAdminProtocol implements Vocabulary.Protocol {
     /** Gives a pinned table at least so many partitions. */
     @Tag(1760)
@@ -17,4 +18,14 @@ public final class TopicAdminProtocol implements Vocabulary.Protocol {
     public record DeleteRecords(String table, long identity, List<NewStart> starts) implements Request<Done> {}
 
     public record NewStart(int partition, long offset) {}
+
+/** Asks a node about its own replicas of some tables' Kafka partitions. */
+    @Tag(1762)
+    public record MeasurePartitions(List<String> tables) implements Request<PartitionSizes> {}
+
+    @Tag(1763)
+    public record PartitionSizes(List<PartitionSize> sizes, long freeBytes, boolean takesReplicas) implements Message {}
+
+    /** A partition's share of the node's history files. */
+    public record PartitionSize(String table, int partition, long bytes) {}
 }

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Admin;
@@ -80,7 +82,12 @@ final class TopicAdmin {
                 .thenApply(new DescribeConfigsResponseData()::setResults);
     }
 
-    /** MirrorMaker asks for these again and again, and takes this answer quietly. */
+    /** Braid places replicas itself, so no client has asked for any. */
+static CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(Call<ListPartitionReassignmentsRequestData> call) {
+return completedFuture(new ListPartitionReassignmentsResponseData().setErrorMessage(null));
+}
+
+/** MirrorMaker asks for these again and again, and takes this answer quietly. */
     static CompletableFuture<DescribeAclsResponseData> describeAcls(Call<DescribeAclsRequestData> call) {
         return completedFuture(new DescribeAclsResponseData()
                 .setErrorCode(Errors.SECURITY_DISABLED.code())

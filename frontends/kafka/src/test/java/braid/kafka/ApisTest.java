@@ -30,6 +30,6 @@ class ApisTest {
                 }
             }
         }
-        assertThat(answered).hasSize(31);
+        assertThat(answered).hasSize(33);
     }
 }

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import java.util.Base64;
+import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -270,13 +272,33 @@ class TopicAdminTest extends ClusterFixture {
     }
 
     @Test
-    void aNodeTellsItsSettings() throws Exception {
-        try (Admin admin = cluster.admin()) {
+    void aNodeTellsItsSettingsAndAboutHowLargeEachPartitionIs() throws Exception {
+        try (Admin admin = cluster.admin();
+                var producer = cluster.producer()) {
+            create(admin, "sized", 2);
+            byte[] noise = new byte[100_000];
+            for (int i = 0; i < 200; i++) {
+                new Random(i).nextBytes(noise);
+                var unused = producer.send(new ProducerRecord<>(
+                        "sized", 1, "key", Base64.getEncoder().encodeToString(noise)));
+            }
+            producer.flush();
+
+            var folders = requireNonNull(
+                    admin.describeLogDirs(List.of(1)).allDescriptions().get().get(1));
+            var sizes = folders.values().iterator().next().replicaInfos();
+            assertThat(requireNonNull(sizes.get(new TopicPartition("sized", 0))).size())
+                    .isZero();
+            assertThat(requireNonNull(sizes.get(new TopicPartition("sized", 1))).size())
+                    .isBetween(10_000_000L, 30_000_000L);
             var node = new ConfigResource(ConfigResource.Type.BROKER, "1");
             var settings = requireNonNull(
                     admin.describeConfigs(List.of(node)).all().get().get(node));
             assertThat(settings.get("log.retention.ms").value()).isEqualTo("86400000");
             assertThat(settings.get("auto.create.topics.enable").value()).isEqualTo("false");
+assertThat(folders).containsOnlyKeys(settings.get("log.dirs").value());
+assertThat(settings.get("advertised.listeners").value()).isEqualTo("PLAINTEXT://" + cluster.nodes.kafkaAddress(1));
+assertThat(admin.listPartitionReassignments().reassignments().get()).isEmpty();
         }
     }
 
