@@ -65,7 +65,7 @@ The names are those of Kafka 4.4's message definitions, and bold marks what was 
 | Produce | 3-9 | `responses.partition_responses.log_append_time_ms` | -1, which says that the topic keeps the producer's timestamps. |
 | Produce | 3-9 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | Produce | 5-9 | `responses.partition_responses.log_start_offset` | In a pinned table, the start as of at most 20 s ago, or -1 if its shard has not said it within 0.2 s of the first write. In a hashed table -1, like the offset. |
-| Produce | 8-9 | `responses.partition_responses.record_errors.batch_index`, `responses.partition_responses.record_errors.batch_index_error_message` | No entries. A batch is refused whole, with the cause in `error_message`. |
+| Produce | 8-9 | `responses.partition_responses.record_errors.batch_index`, `responses.partition_responses.record_errors.batch_index_error_message` | The records without a key that a compacted topic refuses, whose cause is in `error_message`. Otherwise no entries. |
 | Produce | 8-9 | `responses.partition_responses.error_message` | The cause of an error. |
 | Fetch | 4-18 | `throttle_time_ms` | 0. Braid has no quotas; a busy node answers later instead. |
 | Fetch | 7-18 | `error_code` | The outcome. |

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import braid.model.BraidException;
@@ -32,16 +34,17 @@ import org.jspecify.annotations.Nullable;
 final class Decoder {
     /** A record batch as {@code count} changes in {@link ChangeFormat}. */
     record Decoded(RecordBatch batch, int count, Bytes changes) {
-        boolean lacksAKey() {
-            ChangeFormat change = new ChangeFormat();
-            for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
-                change.read(in);
-                if (!change.hasKey()) {
-                    return true;
-                }
-            }
-            return false;
-        }
+        /** Returns the places in the batch of the records that have no key. */
+List<Integer> keyless() {
+List<Integer> places = new ArrayList<>();
+ChangeFormat change = new ChangeFormat();
+ByteReader in = changes.reader();
+for (int place = 0; place < count; place++) {
+change.read(in);
+if (!change.hasKey()) { places.add(place); }
+}
+return places;
+}
     }
 
     /** The limits of a batch that passes no intake. Kafka's megabyte holds fewer records, unless it is compressed. */

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Decoder.Decoded;
@@ -177,7 +179,9 @@ final class Produce {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
-        if (broker.context.isCompacted(table) && decoded.lacksAKey()) {
+        List<Integer> keyless = broker.context.isCompacted(table) ? decoded.keyless() : List.of();
+if (!keyless.isEmpty()) {
+answer.setRecordErrors(keyless.stream().map(place -> new BatchIndexAndErrorMessage().setBatchIndex(place)).toList());
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
         }
