@@ -26,6 +26,7 @@ import braid.recovery.Restores;
 import braid.recovery.RivalCatalogCheck;
 import braid.recovery.ShardFinder;
 import braid.recovery.ShardRecovery;
+import braid.recovery.Succession;
 import braid.shard.MoveSteps;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +98,9 @@ public final class Control {
         new MoveSteps(context.loop(), catalog, context.leaders(), shards).start(context.dispatcher());
         long stayMicros = context.config().tuning().moves().endedStayMicros();
         new ShardRetirer(context.loop(), context.leaders(), catalog, editor, shards.replicas(), stayMicros).start();
-        new ReplicaAssigner(context, catalog, editor, surveyor, mover).start(shards);
+        new ReplicaAssigner(
+                        context, catalog, editor, surveyor, mover, leader -> Succession.isUnrecorded(catalog, leader))
+                .start(shards);
         if (context.config().tuning().moves().followLoad()) {
             new Balancer(context, catalog, editor, surveyor, mover, room).start(shards);
         }
