@@ -53,13 +53,12 @@ final class PartitionMeter {
             return completedFuture(null);
         }
         List<CompletableFuture<Long>> parts = new ArrayList<>();
-        topic.partitionsOfKafka(partition, context.catalog().shardMap())
-                .forEach((id, set) -> {
-                    Shard shard = shards.get(id);
-                    if (shard != null) {
-                        parts.add(bytesOf(shard, topic.id(), set));
-                    }
-                });
+        topic.partitionsOfKafka(partition, context.catalog().shardMap()).forEach((id, set) -> {
+            Shard shard = shards.get(id);
+            if (shard != null) {
+                parts.add(bytesOf(shard, topic.id(), set));
+            }
+        });
         return Futures.all(parts)
                 .thenComposeAsync(
                         bytes -> {

@@ -1,8 +1,8 @@
 package braid.protocol;
 
-import braid.wire.Message;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
+import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class TopicAdminProtocol implements Vocabulary.Protocol {
 
     public record NewStart(int partition, long offset) {}
 
-/** Asks a node about its own replicas of some tables' Kafka partitions. */
+    /** Asks a node about its own replicas of some tables' Kafka partitions. */
     @Tag(1762)
     public record MeasurePartitions(List<String> tables) implements Request<PartitionSizes> {}
 

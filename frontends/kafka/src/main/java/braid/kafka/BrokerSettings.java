@@ -1,8 +1,8 @@
 package braid.kafka;
 
-import braid.server.Settings;
 import braid.model.TopicPolicy;
 import braid.server.FrontendContext;
+import braid.server.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,11 +57,16 @@ final class BrokerSettings {
                 entry("group.max.session.timeout.ms", ConfigType.INT, MembershipRequests.MAX_SESSION_MILLIS),
                 entry("group.min.session.timeout.ms", ConfigType.INT, MembershipRequests.MIN_SESSION_MILLIS),
                 entry("log.dirs", ConfigType.LIST, LogDirs.folderOf(node)),
-entry("node.id", ConfigType.INT, node.nodeId()),
+                entry("node.id", ConfigType.INT, node.nodeId()),
                 entry("num.partitions", ConfigType.INT, topics.defaultPartitions)));
-        Settings.KAFKA.advertisedIn(node.configuration()).ifPresent(address -> all.add(
-entry("advertised.listeners", ConfigType.LIST, (node.isSecured() ? "SASL_SSL://" : "PLAINTEXT://") + address).setConfigSource(ConfigSource.STATIC_BROKER_CONFIG.id())));
-topics.of(TopicPolicy.DEFAULT, 1).forEach((name, value) -> {
+        Settings.KAFKA
+                .advertisedIn(node.configuration())
+                .ifPresent(address -> all.add(entry(
+                                "advertised.listeners",
+                                ConfigType.LIST,
+                                (node.isSecured() ? "SASL_SSL://" : "PLAINTEXT://") + address)
+                        .setConfigSource(ConfigSource.STATIC_BROKER_CONFIG.id())));
+        topics.of(TopicPolicy.DEFAULT, 1).forEach((name, value) -> {
             if (DEFAULTS.containsKey(name)) {
                 all.add(entry(DEFAULTS.get(name), TopicSettings.typeOf(name), value));
             }

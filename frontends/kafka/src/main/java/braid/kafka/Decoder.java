@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import braid.model.BraidException;
@@ -17,6 +15,8 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
@@ -35,16 +35,18 @@ final class Decoder {
     /** A record batch as {@code count} changes in {@link ChangeFormat}. */
     record Decoded(RecordBatch batch, int count, Bytes changes) {
         /** Returns the places in the batch of the records that have no key. */
-List<Integer> keyless() {
-List<Integer> places = new ArrayList<>();
-ChangeFormat change = new ChangeFormat();
-ByteReader in = changes.reader();
-for (int place = 0; place < count; place++) {
-change.read(in);
-if (!change.hasKey()) { places.add(place); }
-}
-return places;
-}
+        List<Integer> keyless() {
+            List<Integer> places = new ArrayList<>();
+            ChangeFormat change = new ChangeFormat();
+            ByteReader in = changes.reader();
+            for (int place = 0; place < count; place++) {
+                change.read(in);
+                if (!change.hasKey()) {
+                    places.add(place);
+                }
+            }
+            return places;
+        }
     }
 
     /** The limits of a batch that passes no intake. Kafka's megabyte holds fewer records, unless it is compressed. */

@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Decoder.Decoded;
@@ -30,6 +28,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -180,8 +179,10 @@ final class Produce {
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
         List<Integer> keyless = broker.context.isCompacted(table) ? decoded.keyless() : List.of();
-if (!keyless.isEmpty()) {
-answer.setRecordErrors(keyless.stream().map(place -> new BatchIndexAndErrorMessage().setBatchIndex(place)).toList());
+        if (!keyless.isEmpty()) {
+            answer.setRecordErrors(keyless.stream()
+                    .map(place -> new BatchIndexAndErrorMessage().setBatchIndex(place))
+                    .toList());
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
         }

@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
-import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Admin;
@@ -33,6 +31,8 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +83,12 @@ final class TopicAdmin {
     }
 
     /** Braid places replicas itself, so no client has asked for any. */
-static CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(Call<ListPartitionReassignmentsRequestData> call) {
-return completedFuture(new ListPartitionReassignmentsResponseData().setErrorMessage(null));
-}
+    static CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(
+            Call<ListPartitionReassignmentsRequestData> call) {
+        return completedFuture(new ListPartitionReassignmentsResponseData().setErrorMessage(null));
+    }
 
-/** MirrorMaker asks for these again and again, and takes this answer quietly. */
+    /** MirrorMaker asks for these again and again, and takes this answer quietly. */
     static CompletableFuture<DescribeAclsResponseData> describeAcls(Call<DescribeAclsRequestData> call) {
         return completedFuture(new DescribeAclsResponseData()
                 .setErrorCode(Errors.SECURITY_DISABLED.code())

@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import java.util.Base64;
-import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,9 +13,11 @@ import braid.model.TopicPolicy;
 import braid.protocol.CompactedProtocol.ReadPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -296,9 +296,10 @@ class TopicAdminTest extends ClusterFixture {
                     admin.describeConfigs(List.of(node)).all().get().get(node));
             assertThat(settings.get("log.retention.ms").value()).isEqualTo("86400000");
             assertThat(settings.get("auto.create.topics.enable").value()).isEqualTo("false");
-assertThat(folders).containsOnlyKeys(settings.get("log.dirs").value());
-assertThat(settings.get("advertised.listeners").value()).isEqualTo("PLAINTEXT://" + cluster.nodes.kafkaAddress(1));
-assertThat(admin.listPartitionReassignments().reassignments().get()).isEmpty();
+            assertThat(folders).containsOnlyKeys(settings.get("log.dirs").value());
+            assertThat(settings.get("advertised.listeners").value())
+                    .isEqualTo("PLAINTEXT://" + cluster.nodes.kafkaAddress(1));
+            assertThat(admin.listPartitionReassignments().reassignments().get()).isEmpty();
         }
     }
 
