@@ -79,3 +79,21 @@ It was -1, since a lookup did not belong on the write path. Sixteen tests of kaf
 - A restore reads the whole history uncompacted, by default a day's. On 27879dc0, kcat read a partition of 9 million records from its history in 9.0 s, and from its 6 million values in 18.6 and 18.2 s. That was not timed again.
 - A search by time among the values reads them from the beginning.
 - The random runs give a compacted topic faults, moves, trims, growth and deletions, but no restore or forced recovery: its model knows of no lost history. One scenario has a restore.
+
+## The clients' own suites
+
+Each was run once against 9d513c9e, on three nodes with `cluster.create.topics=true` and no relay. Apache Kafka was not run again, so its figures and 0.6.1's are those of an independent test, whose selection of kafkajs's files was a little larger.
+
+| Suite | Ran now | Braid 0.6.1, with a relay | Now | Kafka 4.4 |
+| --- | --- | --- | --- | --- |
+| librdkafka 2.14.1 | 90 | 71 | 74 | 83 |
+| kafkajs 2.2.4 | 418 | 321 of 438 | 345 | 376 of 438 |
+| kafka-python 3.0.13 | 49 | 28 | 33 | 43 |
+
+Four failures were then mended, and their tests not run again: the places of keyless records in a refusal, `advertised.listeners`, DescribeLogDirs and ListPartitionReassignments. By their first errors, the others fail for these reasons:
+
+- Transactions, in about 40 tests.
+- Braid's promises: no reset at an offset out of range, no commit beyond the end, no growth that moves keys, one node for all of a client's partitions, and the three headers.
+- Replicas and leaders that are placed by hand, the controllers' quorum, ACLs, and settings that Braid would not honour.
+- Requests that were not built: DescribeTopicPartitions, ListConfigResources and ListOffsets 0.
+- The set-up: Kafka's shell tools, TLS, the name `localhost`, and a default of four partitions.

@@ -318,6 +318,7 @@ final class HiddenFeedsTest {
                         "WhoAmI",
                         // It needs a right for each table that it names, and this one names none.
                         "ListKeptTables",
+                        "MeasurePartitions",
                         "ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",
