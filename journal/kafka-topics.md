@@ -78,7 +78,7 @@ It was -1, since a lookup did not belong on the write path. Sixteen tests of kaf
 
 - A restore reads the whole history uncompacted, by default a day's. On 27879dc0, kcat read a partition of 9 million records from its history in 9.0 s, and from its 6 million values in 18.6 and 18.2 s. That was not timed again.
 - A search by time among the values reads them from the beginning.
-- The random runs give a compacted topic faults, moves, trims, growth and deletions, but no restore or forced recovery: its model knows of no lost history. One scenario has a restore.
+- The random runs give a compacted topic faults, moves, trims, growth and deletions. Restores and forced recoveries are in `CompactedLossesTest` (16 seeds passed), with no other faults beside them, and with no deleted records.
 
 ## The clients' own suites
 

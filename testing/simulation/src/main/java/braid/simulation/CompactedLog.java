@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.stream.IntStream;
 import braid.model.CompactionRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +35,14 @@ final class CompactedLog {
         entries.add(new Entry(key, value, 1_000L + entries.size(), nowMillis));
     }
 
-    void onDeleting(long below) {
+    /** Forgets the records that a restore or a forced recovery has given up. Their keys' earlier ones count again. */
+void truncate(int kept) {
+entries.subList(kept, entries.size()).clear();
+lastOffsets.clear();
+IntStream.range(0, kept).forEach(offset -> lastOffsets.put(entries.get(offset).key, offset));
+}
+
+void onDeleting(long below) {
         deleting = Math.max(deleting, below);
     }
 

@@ -1,5 +1,9 @@
 package braid.simulation;
 
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
+
 import static braid.model.CompactionRules.FOR_EVER;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
@@ -45,7 +49,8 @@ final class CompactedTopic implements Readers {
     static final String NAME = "accounts";
     private static final int BURST = 20;
     private static final int BATCH_RECORDS = 8;
-    private static final int MOST_CONSUMERS = 8;
+    private static final long NO_PRODUCER = -1;
+private static final int MOST_CONSUMERS = 8;
     private static final int MOST_PARTITIONS = 12;
 
     final Feed feed;
@@ -59,7 +64,10 @@ final class CompactedTopic implements Readers {
     private final int[] saved;
 
     private final int[] sent;
-    private final long producer;
+    /** The position of the present producer's first record in each partition. */
+private final int[] firstOfProducer = new int[MOST_PARTITIONS];
+
+private long producer;
     private final Supplier<CompactedLog> newModel;
     private int changesUnderWay;
     private boolean settled;
@@ -160,7 +168,31 @@ final class CompactedTopic implements Readers {
         }
     }
 
-    boolean isAllSaved() {
+    /** Ends its clients, before a loss of history. What they have sent may or may not be kept. */
+void abandon() {
+settled = true;
+producer = NO_PRODUCER;
+consumers.forEach(SimCompactedConsumer::stop);
+consumers.clear();
+}
+
+/** Goes on with a new producer, from the records that are left. */
+void resume(int[] mustBeKept) {
+for (int partition = 0; partition < models.size(); partition++) {
+int kept = (int) cluster.world.await(cluster.operator.call(new FindOffset(feed.id(), partition, Goal.LATEST, 0))).changes();
+check(kept >= mustBeKept[partition], "A partition has lost older records", partition, kept);
+models.get(partition).truncate(kept);
+saved[partition] = kept;
+sent[partition] = kept;
+firstOfProducer[partition] = kept;
+}
+producer = cluster.world.await(cluster.operator.call(new NewProducer())).id();
+settled = false;
+}
+
+int[] saved() { return saved.clone(); }
+
+boolean isAllSaved() {
         return Arrays.equals(saved, sent);
     }
 
@@ -244,9 +276,7 @@ final class CompactedTopic implements Readers {
         int first = saved[partition];
         if (sent[partition] == first && first < entries.size()) {
             sent[partition] = Math.min(entries.size(), first + BATCH_RECORDS);
-            send(
-                    partition,
-                    entries.subList(first, sent[partition]).stream()
+            send(producer, partition, entries.subList(first, sent[partition]).stream()
                             .map(entry -> new SimpleRecord(
                                     entry.timestamp(),
                                     Utils.utf8(entry.key()),
@@ -255,11 +285,12 @@ final class CompactedTopic implements Readers {
         }
     }
 
-    private void send(int partition, SimpleRecord[] records) {
+    private void send(long sender, int partition, SimpleRecord[] records) {
+if (sender != producer) { return; }
         var data = new PartitionProduceData()
                 .setIndex(partition)
                 .setRecords(MemoryRecords.withIdempotentRecords(
-                        Compression.NONE, producer, (short) 0, saved[partition], records));
+                        Compression.NONE, sender, (short) 0, saved[partition] - firstOfProducer[partition], records));
         var request = new ProduceRequestData().setAcks((short) -1);
         request.topicData().add(new TopicProduceData().setName(NAME).setPartitionData(List.of(data)));
         Futures.whenDone(
@@ -272,15 +303,14 @@ final class CompactedTopic implements Readers {
                                     .partitionResponses()
                                     .get(0);
                             check(
-                                    unlessRetriable(answer.errorCode()) == Errors.NONE
-                                            && answer.baseOffset() == saved[partition],
+                                    sender != producer || (unlessRetriable(answer.errorCode()) == Errors.NONE && answer.baseOffset() % SHIFT_STEP == saved[partition]),
                                     "A batch did not get the next offset",
                                     answer);
                         }),
                 done -> {
-                    saved[partition] = sent[partition];
-                    sendNext(partition);
+                    if (sender == producer) { saved[partition] = sent[partition];
+                    sendNext(partition); }
                 },
-                refusal -> client.host.loop().schedule(BACKOFF_MICROS, () -> send(partition, records)));
+                refusal -> client.host.loop().schedule(BACKOFF_MICROS, () -> send(sender, partition, records)));
     }
 }
