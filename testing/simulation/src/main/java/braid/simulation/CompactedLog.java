@@ -1,12 +1,12 @@
 package braid.simulation;
 
-import java.util.stream.IntStream;
 import braid.model.CompactionRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The plain model of a compacted partition: every record that was ever sent, at its offset, and when each may be missing. */
@@ -36,13 +36,13 @@ final class CompactedLog {
     }
 
     /** Forgets the records that a restore or a forced recovery has given up. Their keys' earlier ones count again. */
-void truncate(int kept) {
-entries.subList(kept, entries.size()).clear();
-lastOffsets.clear();
-IntStream.range(0, kept).forEach(offset -> lastOffsets.put(entries.get(offset).key, offset));
-}
+    void truncate(int kept) {
+        entries.subList(kept, entries.size()).clear();
+        lastOffsets.clear();
+        IntStream.range(0, kept).forEach(offset -> lastOffsets.put(entries.get(offset).key, offset));
+    }
 
-void onDeleting(long below) {
+    void onDeleting(long below) {
         deleting = Math.max(deleting, below);
     }
 

@@ -1,11 +1,8 @@
 package braid.simulation;
 
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.protocol.KafkaProtocol.Goal;
-import static braid.protocol.KafkaProtocol.SHIFT_STEP;
-
 import static braid.model.CompactionRules.FOR_EVER;
 import static braid.model.Invariants.check;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 
@@ -17,6 +14,8 @@ import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import braid.protocol.TopicAdminProtocol.GrowTable;
@@ -50,7 +49,7 @@ final class CompactedTopic implements Readers {
     private static final int BURST = 20;
     private static final int BATCH_RECORDS = 8;
     private static final long NO_PRODUCER = -1;
-private static final int MOST_CONSUMERS = 8;
+    private static final int MOST_CONSUMERS = 8;
     private static final int MOST_PARTITIONS = 12;
 
     final Feed feed;
@@ -65,9 +64,9 @@ private static final int MOST_CONSUMERS = 8;
 
     private final int[] sent;
     /** The position of the present producer's first record in each partition. */
-private final int[] firstOfProducer = new int[MOST_PARTITIONS];
+    private final int[] firstOfProducer = new int[MOST_PARTITIONS];
 
-private long producer;
+    private long producer;
     private final Supplier<CompactedLog> newModel;
     private int changesUnderWay;
     private boolean settled;
@@ -169,30 +168,34 @@ private long producer;
     }
 
     /** Ends its clients, before a loss of history. What they have sent may or may not be kept. */
-void abandon() {
-settled = true;
-producer = NO_PRODUCER;
-consumers.forEach(SimCompactedConsumer::stop);
-consumers.clear();
-}
+    void abandon() {
+        settled = true;
+        producer = NO_PRODUCER;
+        consumers.forEach(SimCompactedConsumer::stop);
+        consumers.clear();
+    }
 
-/** Goes on with a new producer, from the records that are left. */
-void resume(int[] mustBeKept) {
-for (int partition = 0; partition < models.size(); partition++) {
-int kept = (int) cluster.world.await(cluster.operator.call(new FindOffset(feed.id(), partition, Goal.LATEST, 0))).changes();
-check(kept >= mustBeKept[partition], "A partition has lost older records", partition, kept);
-models.get(partition).truncate(kept);
-saved[partition] = kept;
-sent[partition] = kept;
-firstOfProducer[partition] = kept;
-}
-producer = cluster.world.await(cluster.operator.call(new NewProducer())).id();
-settled = false;
-}
+    /** Goes on with a new producer, from the records that are left. */
+    void resume(int[] mustBeKept) {
+        for (int partition = 0; partition < models.size(); partition++) {
+            int kept = (int) cluster.world
+                    .await(cluster.operator.call(new FindOffset(feed.id(), partition, Goal.LATEST, 0)))
+                    .changes();
+            check(kept >= mustBeKept[partition], "A partition has lost older records", partition, kept);
+            models.get(partition).truncate(kept);
+            saved[partition] = kept;
+            sent[partition] = kept;
+            firstOfProducer[partition] = kept;
+        }
+        producer = cluster.world.await(cluster.operator.call(new NewProducer())).id();
+        settled = false;
+    }
 
-int[] saved() { return saved.clone(); }
+    int[] saved() {
+        return saved.clone();
+    }
 
-boolean isAllSaved() {
+    boolean isAllSaved() {
         return Arrays.equals(saved, sent);
     }
 
@@ -276,7 +279,10 @@ boolean isAllSaved() {
         int first = saved[partition];
         if (sent[partition] == first && first < entries.size()) {
             sent[partition] = Math.min(entries.size(), first + BATCH_RECORDS);
-            send(producer, partition, entries.subList(first, sent[partition]).stream()
+            send(
+                    producer,
+                    partition,
+                    entries.subList(first, sent[partition]).stream()
                             .map(entry -> new SimpleRecord(
                                     entry.timestamp(),
                                     Utils.utf8(entry.key()),
@@ -286,7 +292,9 @@ boolean isAllSaved() {
     }
 
     private void send(long sender, int partition, SimpleRecord[] records) {
-if (sender != producer) { return; }
+        if (sender != producer) {
+            return;
+        }
         var data = new PartitionProduceData()
                 .setIndex(partition)
                 .setRecords(MemoryRecords.withIdempotentRecords(
@@ -303,13 +311,17 @@ if (sender != producer) { return; }
                                     .partitionResponses()
                                     .get(0);
                             check(
-                                    sender != producer || (unlessRetriable(answer.errorCode()) == Errors.NONE && answer.baseOffset() % SHIFT_STEP == saved[partition]),
+                                    sender != producer
+                                            || (unlessRetriable(answer.errorCode()) == Errors.NONE
+                                                    && answer.baseOffset() % SHIFT_STEP == saved[partition]),
                                     "A batch did not get the next offset",
                                     answer);
                         }),
                 done -> {
-                    if (sender == producer) { saved[partition] = sent[partition];
-                    sendNext(partition); }
+                    if (sender == producer) {
+                        saved[partition] = sent[partition];
+                        sendNext(partition);
+                    }
                 },
                 refusal -> client.host.loop().schedule(BACKOFF_MICROS, () -> send(sender, partition, records)));
     }
