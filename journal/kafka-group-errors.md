@@ -54,3 +54,36 @@ A group that joined while a shard was silent now stores how far that shard's sur
 
 A commit in an outage is compared with the survivors' count, which proves most at once. For the rest, keeping the last checked offset and handing that out was considered. It repeats records with no error, so the group waits instead.
 Once the shards are back, such an offset is still judged by stamps: a survivor may lag, so its count would take back sound commits.
+
+## Why "authorization failed" stays
+
+The code stands for an expired, lost or impossible offset, and sends people looking for ACLs. 27879dc0 tried others, with each client's group at offset 2 of a partition that began at 7. None reset on any of them.
+
+| Client | `POLICY_VIOLATION` | `POSITION_OUT_OF_RANGE` |
+| --- | --- | --- |
+| Java 4.4, with either protocol | **Loses records:** it throws out of a poll that has advanced in other partitions | The same |
+| librdkafka, franz-go, kafka-go, kafka-python 2.3 | Report it | librdkafka says "Err-99?" |
+| kafkajs, sarama, kafka-python 2.0 | Report it | "Unknown error", or silence |
+
+So only some clients could have a truer code, and only by their names. But 0.6.1's manual tells programs to reload their copy on `TOPIC_AUTHORIZATION_FAILED`, and those would stand still after an upgrade. The code therefore stays.
+A fetch's answer has no room for a message. The consumer protocol's heartbeat has, so a stopped group's consumers now log the cause and the command that ends it. The node's log and the doctor have it for all.
+
+## librdkafka under other names
+
+ClickHouse and Karafka rename librdkafka, and lost its fixes. A search of public code found four more such names at once, so no list will be whole.
+
+| Behaviour | Now goes to |
+| --- | --- |
+| Being told to ask for metadata again, instead of a closed connection | Any client with a name but Java's. A wrong guess costs only time. |
+| Freedom from the guard against skips | Known names, and any name or version with `rdkafka` in it. A wrong guess here would skip records silently, so an unknown client stays guarded. |
+
+Nothing on the wire tells librdkafka from sarama for sure: its correlation ids go on across connections, and both decline sessions.
+
+## A reset to a skipped record
+
+A group's commit of a skipped record's offset is stored as the next, since a stuck consumer repeats it. Kafka's own reset to that offset thus reported success, and the group resumed after it.
+A tool cannot be told from a consumer that assigns, and to honour both would let such a consumer undo the skip. So a commit from outside the members is refused there. kafkajs would hide the refusal, and repeats no commit, so its commit ends the skip.
+
+## Out of range after a recovery
+
+A lookup that began before a recovery was answered by the recovered shard, with the old list of recoveries, so a lost offset seemed to lie beyond the end. A commit now asks the catalog before it says so.

@@ -81,12 +81,16 @@ final class CacheFiller {
     }
 
     void open() {
+        Offset end = partition.freshEndAt(openedFor);
+        if (end != null) {
+            startAt(end);
+            read();
+            return;
+        }
         Futures.whenDone(
                 loop,
                 partition.find(Goal.OFFSET, openedFor).thenCompose(start -> {
-                    position = start.changes();
-                    queuedEnd = position;
-                    startStamp = start.stamp();
+                    startAt(start);
                     return startsRecently();
                 }),
                 this::begin,
@@ -98,6 +102,12 @@ final class CacheFiller {
                         fail(refusal);
                     }
                 });
+    }
+
+    private void startAt(Offset start) {
+        position = start.changes();
+        queuedEnd = position;
+        startStamp = start.stamp();
     }
 
     private void begin(boolean recently) {

@@ -215,6 +215,7 @@ final class Claims {
                 .thenApply(end -> {
                     Claim claim = new Claim(feed, name.partition(), end);
                     requireExact(call, claim);
+                    call.broker().cache.partition(claim).onEndFound(end);
                     addDelivery(call, claim, offset, offset);
                     return claim;
                 });

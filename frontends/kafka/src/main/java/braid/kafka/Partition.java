@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Partition {
     static final long IDLE_MICROS = 5_000_000;
 
+    private static final long FRESH_END_MICROS = 1_000_000;
+
     final Feed feed;
     final int stream;
     final Numbering numbering;
@@ -40,6 +42,8 @@ final class Partition {
     private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
     private final Set<AskedPartition> quiet = new LinkedHashSet<>();
+    private @Nullable Offset foundEnd;
+    private long foundAt;
     private long end;
     private long readThrough = Stamps.NONE;
     private @Nullable CompletableFuture<Void> nextRecords;
@@ -79,6 +83,19 @@ final class Partition {
             end = position;
             wakeQuiet();
         }
+    }
+
+    /** Keeps the shards' answer to a claim, from which a filler at the end can start without asking again. */
+    void onEndFound(Offset found) {
+        foundEnd = found;
+        foundAt = cache.loop.nowMicros();
+    }
+
+    /** Returns that answer if it is of this position, and has only just come. */
+    @Nullable
+    Offset freshEndAt(long position) {
+        boolean isFresh = cache.loop.nowMicros() - foundAt < FRESH_END_MICROS;
+        return isFresh && foundEnd != null && foundEnd.changes() == position && position == end ? foundEnd : null;
     }
 
     /** Hears from a filler that the end lies beyond every change up to a stamp. */
