@@ -77,7 +77,7 @@ ClickHouse and Karafka rename librdkafka, and lost its fixes. A search of public
 | Being told to ask for metadata again, instead of a closed connection | Any client with a name but Java's. A wrong guess costs only time. |
 | Freedom from the guard against skips | Known names, and any name or version with `rdkafka` in it. A wrong guess here would skip records silently, so an unknown client stays guarded. |
 
-Nothing on the wire tells librdkafka from sarama for sure: its correlation ids go on across connections, and both decline sessions.
+I found nothing on the wire that tells librdkafka from other clients for sure.
 
 ## A reset to a skipped record
 
