@@ -31,6 +31,8 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,12 @@ final class TopicAdmin {
                         .map(resource -> describe(call, resource, settings))
                         .toList()))
                 .thenApply(new DescribeConfigsResponseData()::setResults);
+    }
+
+    /** Braid places replicas itself, so no client has asked for any. */
+    static CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(
+            Call<ListPartitionReassignmentsRequestData> call) {
+        return completedFuture(new ListPartitionReassignmentsResponseData().setErrorMessage(null));
     }
 
     /** MirrorMaker asks for these again and again, and takes this answer quietly. */
