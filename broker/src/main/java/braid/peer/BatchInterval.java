@@ -41,8 +41,8 @@ final class BatchInterval {
     /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
     private static final long RESERVE_MICROS_A_REPLICA = 68;
 
-    /** Code that is not compiled yet needs so many times that reserve. */
-    private static final int COLD_FACTOR = 4;
+    /** The least tick for code that is not compiled yet. */
+    private static final long COLD_MICROS = 14_000;
 
     /** So many measurements are averaged, so that a burst of compiling or collecting does not count as load. */
     private static final int SMOOTHING = 4;
@@ -76,7 +76,7 @@ final class BatchInterval {
     /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
     static long reserve(double replicas, boolean cold) {
         double warm = Math.min(2 * LONGEST_MICROS, replicas * RESERVE_MICROS_A_REPLICA);
-        return inSteps(cold ? Math.max(warm, Math.min(LONGEST_MICROS, COLD_FACTOR * warm)) : warm);
+        return inSteps(cold ? Math.max(warm, COLD_MICROS) : warm);
     }
 
     /** Returns the new average of what a node needs. A large change counts at once. */

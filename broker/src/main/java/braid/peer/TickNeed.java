@@ -11,6 +11,9 @@ final class TickNeed {
     /** A process counts as cold for its first periods of work. */
     private static final int COLD_PERIODS = 12;
 
+    /** A loop that works less than this share of its time needs no tick. Reading the machine's load would only add to its cost. */
+    private static final double IDLE_LOOP = 0.05;
+
     private static final int COPIES = 3;
 
     private final Host host;
@@ -78,10 +81,11 @@ final class TickNeed {
         long ticks = Math.max(1, period / tick);
         long price = entries * BatchInterval.ENTRY_MICROS + batches * BatchInterval.BATCH_MICROS;
         long round = price / ticks + links.takeMessagesInARound(ticks) * BatchInterval.MESSAGE_MICROS;
-        boolean hasRounds = round >= BatchInterval.MESSAGE_MICROS;
+        double loop = (double) (used.loopMicros() - before.loopMicros()) / period;
+        boolean isIdle = used.loopMicros() > 0 && loop < IDLE_LOOP;
+        boolean hasRounds = round >= BatchInterval.MESSAGE_MICROS && !isIdle;
         if (hasRounds) {
             double forRounds = (double) round / tick;
-            double loop = (double) (used.loopMicros() - before.loopMicros()) / period;
             double perCore = (double) (used.perCoreMicros() - before.perCoreMicros()) / period;
             loop = used.loopMicros() > 0 ? loop : forRounds; // Where no time is measured, the price stands for it.
             double cores = Math.max(loop, perCore * host.cores());

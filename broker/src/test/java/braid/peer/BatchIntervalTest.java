@@ -85,7 +85,8 @@ class BatchIntervalTest {
     @Test
     void onlyHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
         assertThat(needed(20_000, 1, 1, 1, 1e6)).isEqualTo(20_000);
-        assertThat(reserve(6, true)).isEqualTo(2_000);
+        assertThat(reserve(6, false)).isEqualTo(2_000);
+        assertThat(reserve(6, true)).isEqualTo(14_000);
         assertThat(reserve(3 * 48, false)).isEqualTo(10_000);
         assertThat(reserve(3 * 96, false)).isEqualTo(20_000);
         assertThat(reserve(3 * 96, true)).isEqualTo(20_000);
