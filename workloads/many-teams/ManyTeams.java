@@ -33,9 +33,8 @@ import org.HdrHistogram.Recorder;
 public final class ManyTeams {
     private static final Map<String, String> OPTIONS = new TreeMap<>();
     private static final String DEFAULTS =
-            "tables=5000 teams=5000 width=0 clients=16 rate=5000 warmup=30 seconds=15 event=none table= heap=2g java= port=0";
+            "tables=5000 teams=5000 width=0 clients=16 calls=16 rate=5000 warmup=30 seconds=15 event=none table= heap=2g java= port=0";
     private static final int KEYS = 64;
-    private static final int AT_ONCE = 16;
 
     private static final Recorder waits = new Recorder(3);
     private static final AtomicLong delivered = new AtomicLong();
@@ -198,7 +197,7 @@ public final class ManyTeams {
     }
 
     private static void timed(String what, int count, IntFunction<CompletableFuture<?>> step) throws Exception {
-        Semaphore room = new Semaphore(AT_ONCE);
+        Semaphore room = new Semaphore(option("calls"));
         long began = System.nanoTime();
         long lastTenth = began;
         for (int i = 0; i < count; i++) {
@@ -207,7 +206,7 @@ public final class ManyTeams {
             lastTenth = i == count - count / 10 ? System.nanoTime() : lastTenth;
             step.apply(i).whenComplete(ManyTeams::noteFailure).whenComplete((done, error) -> room.release());
         }
-        room.acquire(AT_ONCE);
+        room.acquire(option("calls"));
         failure.getNow(null);
         System.out.printf(
                 "%,d %s in %.1f s, the last tenth at %,.0f a second%n",
