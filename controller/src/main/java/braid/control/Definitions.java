@@ -74,6 +74,7 @@ final class Definitions {
         catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
         new TopicRules(context, catalog, editor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
+        new TopicEditor(context, catalog, editor).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
