@@ -11,6 +11,7 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.PartitionSet;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Table;
@@ -199,6 +200,9 @@ public interface Catalog {
 
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
+
+    /** Returns all partition ids of those tables. */
+    PartitionSet tableIds();
 
     /** Returns how many partitions the tables have, with those of dropped tables. */
     long partitions();

@@ -22,6 +22,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Limits;
+import braid.model.PartitionSet;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
@@ -288,6 +289,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public Map<Integer, Feed> tables() {
         return tables;
+    }
+
+    @Override
+    public PartitionSet tableIds() {
+        return tables.ids();
     }
 
     @Override

@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.PartitionSet;
 import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,6 +22,7 @@ final class Tables extends AbstractMap<Integer, Feed> {
 
     private final @Nullable Feed[][] pages;
     private final long partitions;
+    private @Nullable PartitionSet ids;
 
     private Tables(@Nullable Feed[][] pages, long partitions) {
         this.pages = pages;
@@ -33,6 +35,14 @@ final class Tables extends AbstractMap<Integer, Feed> {
         changed[id / PAGE_SIZE] = pages[id / PAGE_SIZE].clone();
         changed[id / PAGE_SIZE][id % PAGE_SIZE] = table;
         return new Tables(changed, partitions + partitionsOf(table) - partitionsOf(get(id)));
+    }
+
+    /** Returns all partition ids of the tables. Only the loop may ask. */
+    PartitionSet ids() {
+        if (ids == null) {
+            ids = PartitionSet.ofTables(keySet().stream().mapToInt(id -> id).toArray());
+        }
+        return ids;
     }
 
     /** Returns how many partitions all the tables have. */

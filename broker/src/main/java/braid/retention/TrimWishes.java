@@ -95,7 +95,7 @@ final class TrimWishes {
 
     private static boolean retainSeveralTables(List<Shard> shards) {
         return shards.stream()
-                .flatMapToInt(shard -> shard.logs().retainedTables(PartitionSet.ALL))
+                .flatMapToInt(shard -> shard.logs().retainedTables(PartitionSet.ALL, 2))
                 .distinct()
                 .skip(1)
                 .findAny()
@@ -135,12 +135,11 @@ final class TrimWishes {
                         .tablesChangedAfter(rules.dropped().ids(), openStart)
                         .findAny()
                         .isPresent()
-                || (rules.limitTables()
-                        && shard.logs()
-                                .tablesChangedAfter(PartitionSet.ALL, openStart)
-                                .anyMatch(table -> isTooLarge(
+                || rules.tablesWithSizes().stream()
+                        .anyMatch(table -> isTooLarge(
                                         history.sizes().openBytesOf(table),
-                                        rules.of(table).bytes())));
+                                        rules.of(table).bytes())
+                                && shard.logs().lastStampOf(table) > openStart);
     }
 
     private boolean isTooLarge(long openBytes, long limitBytes) {

@@ -6,7 +6,6 @@ import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.model.PartitionSet;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -36,10 +35,11 @@ public final class LostTables {
         if (catalog.history() == 0) {
             return List.of();
         }
-        TreeSet<Integer> known = new TreeSet<>(catalog.tables().keySet());
-        known.addAll(GivenUp.in(catalog).tables);
+
         PartitionSet unknown = PartitionSet.ALL
-                .without(PartitionSet.ofTables(known.stream().mapToInt(id -> id).toArray()))
+                .without(catalog.tableIds())
+                .without(PartitionSet.ofTables(
+                        GivenUp.in(catalog).tables.stream().mapToInt(id -> id).toArray()))
                 .without(catalog.droppedTables().ids());
         return shard.logs().retainedTables(unknown).boxed().toList();
     }

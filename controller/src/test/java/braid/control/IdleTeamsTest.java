@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
+import braid.client.Admin;
 import braid.client.Batch;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.model.TableRetention;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +32,7 @@ class IdleTeamsTest {
 
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private final TestCluster cluster = TestCluster.of(3);
+    private Admin admin = cluster.admin;
     private int made;
 
     @Test
@@ -123,11 +127,28 @@ class IdleTeamsTest {
         assertThat(allocatedBy(() -> cluster.runFor(20_000))).isLessThan(alone * 3 / 2);
     }
 
+    @Test
+    void idleTablesCostNothingWithOwnRetentionsLatestValuesAndASizeLimit() {
+        cluster.await(cluster.admin.changeSettings(cluster.await(cluster.admin.previewSettings(null, 1L << 40, null))));
+        admin = admin.keeping(TableRetention.of(Duration.ofDays(3)));
+        keepAndWrite(makeTables(2));
+        long few = allocatedBy(() -> cluster.runFor(20_000));
+        keepAndWrite(makeTables(IDLE));
+
+        assertThat(allocatedBy(() -> cluster.runFor(20_000))).isLessThan(few * 3 / 2);
+    }
+
+    private void keepAndWrite(List<String> tables) {
+        awaitAll(tables.size(), i -> admin.keepLatest(tables.get(i)));
+        awaitAll(5 * tables.size(), i -> cluster.client.writer().put(tables.get(i / 5), "key" + i, "value"));
+        cluster.runFor(30_000);
+    }
+
     private List<String> makeTables(int count) {
         List<String> names =
                 IntStream.range(made, made + count).mapToObj(i -> "table" + i).toList();
         made += count;
-        awaitAll(count, i -> cluster.admin.createTable(names.get(i), 64, "", 1));
+        awaitAll(count, i -> admin.createTable(names.get(i), 64, "", 1));
         return names;
     }
 

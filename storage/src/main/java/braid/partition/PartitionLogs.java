@@ -21,7 +21,6 @@ import braid.readiness.Watchers;
 import braid.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -238,10 +237,13 @@ public final class PartitionLogs {
 
     /** Returns the ids of those of some tables that have a change which is not trimmed, rising. */
     public IntStream retainedTables(PartitionSet tables) {
-        TableStamps trims = history.latest().trims();
-        return live.lastStampsByTable(tables, trims.all()).entrySet().stream()
-                .filter(last -> last.getValue() > trims.of(last.getKey()))
-                .mapToInt(Map.Entry::getKey);
+        return retainedTables(tables, Integer.MAX_VALUE);
+    }
+
+    /** Does the same, but stops once it has found so many. */
+    public IntStream retainedTables(PartitionSet tables, int most) {
+        return live.lastStampsByTable(tables, history.latest().trims(), most).keySet().stream()
+                .mapToInt(id -> id);
     }
 
     /** Returns the files, for copying, repair and retention. */

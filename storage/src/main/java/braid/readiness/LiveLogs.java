@@ -7,6 +7,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -127,7 +128,12 @@ public final class LiveLogs {
 
     /** Returns the stamp of the last change of each of some tables that has changed after a stamp. That counts as nobody's read. */
     public SortedMap<Integer, Long> lastStampsByTable(PartitionSet tables, long after) {
-        return readiness.lastStampsByTable(tables, after);
+        return lastStampsByTable(tables, TableStamps.ofAll(after), Integer.MAX_VALUE);
+    }
+
+    /** Does the same with a stamp for each table, and stops once it has found so many. */
+    public SortedMap<Integer, Long> lastStampsByTable(PartitionSet tables, TableStamps after, int most) {
+        return readiness.lastStampsByTable(tables, after, most);
     }
 
     /** Returns every piece after a stamp, in stream order: the window to seal. */

@@ -3,6 +3,7 @@ package braid.readiness;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.TableStamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -96,15 +97,18 @@ final class ReadinessSet {
     }
 
     /** Enters only the branches that have several tables, and news after the stamp. */
-    SortedMap<Integer, Long> lastStampsByTable(PartitionSet tables, long after) {
+    SortedMap<Integer, Long> lastStampsByTable(PartitionSet tables, TableStamps after, int most) {
         SortedMap<Integer, Long> lasts = new TreeMap<>();
         new Walk(
-                        Position.endOf(after),
+                        Position.endOf(after.all()),
                         tables,
                         branch -> PartitionIds.table(branch.lowest()) == PartitionIds.table(branch.highest()),
                         found -> {
-                            lasts.merge(PartitionIds.table(found.lowest()), found.latest().lastStamp, Math::max);
-                            return true;
+                            int table = PartitionIds.table(found.lowest());
+                            if (found.latest().lastStamp > after.of(table)) {
+                                lasts.merge(table, found.latest().lastStamp, Math::max);
+                            }
+                            return lasts.size() < most;
                         })
                 .run(root, new Visits(), finds -> 0);
         return lasts;
