@@ -11,6 +11,7 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.PartitionSet;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
@@ -203,6 +204,9 @@ public interface Catalog {
 
     /** Returns all partition ids of those tables. */
     PartitionSet tableIds();
+
+    /** Returns by id the formats of the feeds that have their own. The map never changes. */
+    Map<Integer, KafkaFormat> kafkaFormats();
 
     /** Returns how many partitions the tables have, with those of dropped tables. */
     long partitions();
