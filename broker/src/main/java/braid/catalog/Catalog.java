@@ -202,6 +202,9 @@ public interface Catalog {
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
 
+    /** Returns the size of the keys and values of all records. */
+    long bytes();
+
     /** Returns all partition ids of those tables. */
     PartitionSet tableIds();
 

@@ -480,7 +480,7 @@ public final class CatalogCopy implements Catalog {
         return facts.size();
     }
 
-    /** Returns the size of the keys and values. */
+    @Override
     public long bytes() {
         return facts.bytes();
     }

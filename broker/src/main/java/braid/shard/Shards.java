@@ -115,6 +115,7 @@ public final class Shards {
 
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
+    private final PartitionHeap partitionHeap;
     private final LongAdder watchVisits = new LongAdder();
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
@@ -135,6 +136,7 @@ public final class Shards {
                 writeRate::bytesPerSecond,
                 context.config().tuning().historyBytesPerSecond());
         this.historyPace = new HistoryPace(context.loop(), historyRate);
+        this.partitionHeap = new PartitionHeap(context.catalog());
         this.leading = new LeaderRounds(context);
 
         List<Integer> outgrown = SoleCopies.requireWhole(context);
@@ -188,9 +190,11 @@ public final class Shards {
 
     /** Returns how many partitions of all the shards here have ever had a change. */
     public long writtenPartitions() {
-        return byId.values().stream()
-                .mapToLong(shard -> shard.logs().writtenPartitions())
-                .sum();
+        long written = 0;
+        for (Shard shard : byId.values()) {
+            written += shard.logs().writtenPartitions();
+        }
+        return written;
     }
 
     public Storage storage() {
@@ -275,11 +279,15 @@ public final class Shards {
 
     /** Takes a proxy's batches for the next entries of their shards. */
     public void write(Link proxy, List<Batch> batches) {
+        long written = writtenPartitions();
         for (Batch batch : batches) {
             try {
                 Shard shard = led(batch.shard());
                 requireRoom(shard, batch.changes().length());
                 BatchValidator.requireSize(batch);
+                if (!shard.span().hasEnded()) {
+                    partitionHeap.require(shard, batch, written);
+                }
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {
                 leading.answer(proxy, Ack.refusing(batch, refusal));

@@ -127,7 +127,7 @@ public final class Assessment {
         List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
-        census.reports().forEach(report -> TableRoom.shortageOf(catalog, report).ifPresent(problems::add));
+        TableRoom.shortageIn(catalog, census.reports()).ifPresent(problems::add);
         // Programs wait for health, and neither a lost table nor a lost file keeps them from working.
         boolean healthy = problems.isEmpty();
         List<Integer> lost = census.lostTables(catalog);

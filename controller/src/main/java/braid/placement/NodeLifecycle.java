@@ -89,9 +89,7 @@ public final class NodeLifecycle {
                     "Without node %d, only %d would be left to hold replicas, and shards would lose a copy. Add a node first."
                             .formatted(node, others));
         }
-        if (draining && member.takesReplicas()) {
-            TableRoom.checkWithout(catalog, node);
-        }
+
         draft.put(new Member(member.card(), duty, member.lost()));
     }
 

@@ -2,10 +2,13 @@ package braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
+import braid.testing.SimHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -15,19 +18,19 @@ class TableRoomTest {
     private static final long MIB = 1 << 20;
 
     @Test
-    void aTableMustFitInTheSmallestHeapWithAllItsPartitionsWritten() {
+    void aTableThatCouldTakeTheSmallestHeapByItselfIsRefused() {
         TestCluster cluster = TestCluster.of(3);
         restartWithHeap(cluster, 2, 128 * MIB);
 
-        BraidException refusal = cluster.refusal(cluster.admin.createTable("wide", 1_000_000));
+        BraidException refusal = cluster.refusal(cluster.admin.createTable("wide", 4_000_000));
         assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_LARGE);
-        assertThat(refusal).hasMessageContaining("128 MiB on node 2").hasMessageContaining("room for 44");
-        cluster.await(cluster.admin.createTable("first", 300_000));
-        assertThat(cluster.refusal(cluster.admin.createTable("second", 300_000)).code())
-                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(refusal).hasMessageContaining("128 MiB on node 2");
+        for (int i = 0; i < 4; i++) {
+            cluster.await(cluster.admin.createTable("sparse" + i, 400_000));
+        }
 
         restartWithHeap(cluster, 2, 512 * MIB);
-        cluster.await(cluster.admin.createTable("wide", 1_000_000));
+        cluster.await(cluster.admin.createTable("wide", 4_000_000));
     }
 
     @Test
@@ -44,31 +47,39 @@ class TableRoomTest {
     }
 
     @Test
-    void moreNodesHoldMorePartitionsAndMustThenStay() {
-        TestCluster cluster = TestCluster.of(6);
-        cluster.await(cluster.admin.createTable("wide", 5_900_000));
-
-        cluster.await(cluster.admin.drain(5));
-        assertThat(cluster.refusal(cluster.admin.drain(4))).hasMessageContaining("would not fit in the heap");
-    }
-
-    @Test
-    void aNodeWhoseHeapFillsWithWrittenPartitionsIsNotHealthy() {
+    void firstWritesToPartitionsWaitOnceAHeapIsFullAndOthersGoOn() {
         TestCluster cluster = TestCluster.of(3);
         cluster.await(cluster.admin.createTable("wide", 1_000_000));
+        cluster.await(cluster.admin.createTable("unwritten", 10));
         restartWithHeap(cluster, 2, 8 * MIB);
-        cluster.await(CompletableFuture.allOf(IntStream.range(0, 50_000)
-                .mapToObj(key -> cluster.client.writer().put("wide", "key" + key, ""))
-                .toArray(CompletableFuture<?>[]::new)));
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        for (int key = 0; key < 40_000; key++) {
+            writes.add(cluster.client.writer().put("wide", "key" + key, ""));
+            if (key % 1_000 == 0) {
+                cluster.runFor(100);
+            }
+        }
         cluster.runFor(3_000);
 
+        assertThat(writes.stream().filter(CompletableFuture::isDone).count()).isBetween(27_000L, 31_000L);
         assertThat(cluster.status().healthy()).isFalse();
         assertThat(cluster.await(cluster.client.call(new Diagnose())).findings())
                 .anySatisfy(finding -> {
                     assertThat(finding.ailment()).isEqualTo(Ailment.HEAP_TOO_SMALL);
                     assertThat(finding.subject()).isEqualTo("node 2");
                 });
+        SimHost other = cluster.world.host("other");
+        BraidClient impatient = BraidClient.builder()
+                .servers(TestCluster.address(0))
+                .failOnFullDisk()
+                .loop(other.loop(), other.network())
+                .build();
+        cluster.await(impatient.writer().put("wide", "key1", "again"));
+        assertThat(cluster.refusal(impatient.writer().put("unwritten", "key", "")))
+                .hasMessageContaining("heap of 8 MiB on node 2");
+
         restartWithHeap(cluster, 2, 64 * MIB);
+        writes.forEach(cluster::await);
         assertThat(cluster.status().healthy()).isTrue();
     }
 

@@ -11,9 +11,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.wire.Bytes;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -53,26 +50,19 @@ final class AllLimitsTest extends SmallHeapFixture {
         }
     }
 
-    private List<String> makeWideFeeds(BraidClient client) throws IOException, InterruptedException {
+    private static List<String> makeWideFeeds(BraidClient client) {
         List<String> tables = IntStream.range(0, TABLES_IN_A_FEED)
                 .mapToObj(n -> longName("table" + n))
                 .toList();
-        restartWithHeap("2g"); // The least heap would not admit so many partitions.
         client.await(Futures.all(tables.stream()
                 .map(name -> client.admin().createTable(name, 5000, "/", 1))
                 .toList()));
-        restartWithHeap("256m");
         client.await(client.admin().createFeed(WIDE, tables, Limits.STREAMS));
         List<String> prefixes =
                 IntStream.range(0, PREFIXES).mapToObj(AllLimitsTest::prefix).toList();
         client.await(client.admin().createFeed("prefixed", tables.subList(0, 16), prefixes, 1024));
         client.await(client.groups().checkpoints("по-префиксам", "prefixed", Start.earliest()));
         return tables;
-    }
-
-    private void restartWithHeap(String size) throws IOException, InterruptedException {
-        Files.writeString(cluster.folder().resolve("node.options"), "-Xmx" + size + "\n", StandardOpenOption.APPEND);
-        restartAll();
     }
 
     private static void write(BraidClient client, List<String> tables) {

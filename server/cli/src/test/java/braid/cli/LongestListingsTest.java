@@ -11,7 +11,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.MonitorProtocol.Diagnose;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
@@ -20,7 +19,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +44,7 @@ final class LongestListingsTest {
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        cluster = LocalCluster.up(folder, ClusterPlan.of(3).withJavaOptions(List.of("-Xms224m", "-Xmx2g")));
+        cluster = LocalCluster.up(folder, ClusterPlan.of(3).withJavaOptions(List.of("-Xms224m", "-Xmx256m")));
         client = BraidClient.builder().servers(cluster.servers()).build();
     }
 
@@ -62,7 +60,6 @@ final class LongestListingsTest {
                 .mapToObj("customer_%04d_orders"::formatted)
                 .toList();
         tables.forEach(name -> client.await(client.admin().createTable(name, 5000, "/", 1)));
-        restartWithLeastHeap(); // It would not have admitted so many partitions.
         client.await(client.admin().createFeed("all", tables, 4096));
         List<String> prefixes =
                 IntStream.range(0, 30).mapToObj(i -> i + "/" + "語".repeat(5000)).toList();
@@ -94,13 +91,6 @@ final class LongestListingsTest {
         for (int node = 0; node < 3; node++) {
             assertThat(Files.readString(cluster.log(node))).doesNotContain("bug in Braid");
         }
-    }
-
-    private void restartWithLeastHeap() throws IOException {
-        Files.writeString(cluster.folder().resolve("node.options"), "-Xmx256m\n", StandardOpenOption.APPEND);
-        IntStream.range(0, 3).forEach(cluster::kill);
-        IntStream.range(0, 3).parallel().forEach(cluster::start);
-        cluster.awaitReady();
     }
 
     /** Returns how many were made before one got {@code TOO_LARGE}. */
