@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The plain model of a compacted partition: every record that was ever sent, at its offset, and when each may be missing. */
@@ -32,6 +33,13 @@ final class CompactedLog {
     void add(String key, @Nullable String value, long nowMillis) {
         lastOffsets.put(key, entries.size());
         entries.add(new Entry(key, value, 1_000L + entries.size(), nowMillis));
+    }
+
+    /** Forgets the records that a restore or a forced recovery has given up. Their keys' earlier ones count again. */
+    void truncate(int kept) {
+        entries.subList(kept, entries.size()).clear();
+        lastOffsets.clear();
+        IntStream.range(0, kept).forEach(offset -> lastOffsets.put(entries.get(offset).key, offset));
     }
 
     void onDeleting(long below) {
