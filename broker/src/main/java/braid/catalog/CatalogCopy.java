@@ -23,6 +23,7 @@ import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.Layout;
 import braid.model.Limits;
+import braid.model.PartitionSet;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
@@ -293,6 +294,11 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
+    public PartitionSet tableIds() {
+        return tables.ids();
+    }
+
+    @Override
     public Map<Integer, KafkaFormat> kafkaFormats() {
         return kafkaFormats;
     }
@@ -474,7 +480,7 @@ public final class CatalogCopy implements Catalog {
         return facts.size();
     }
 
-    /** Returns the size of the keys and values. */
+    @Override
     public long bytes() {
         return facts.bytes();
     }
