@@ -192,6 +192,7 @@ public final class BraidTarget implements Target {
 
     @Override
     public Map<String, ServerTrace> traces(List<String> servers, int oneIn, LongSupplier clock) {
+        var unused = admin.openShards().thenAccept(logs::follow);
         Map<String, ServerTrace> traces = new ConcurrentHashMap<>();
         Futures.all(servers.stream()
                         .map(address -> nodeCalls

@@ -1,5 +1,6 @@
 package braid.bench.cluster;
 
+import braid.model.ShardMap;
 import braid.bench.system.Logs;
 import braid.model.Feed;
 import braid.model.PartitionIds;
@@ -13,9 +14,11 @@ final class PartitionNumbers implements Logs {
     private final List<Table> tables;
     private final int[] firstByIndex;
     private final int[] firstById;
+    private volatile ShardMap shards;
 
     PartitionNumbers(List<Table> tables) {
         this.tables = tables;
+        shards = ShardMap.founding(tables.get(0).shards());
         firstByIndex = new int[tables.size() + 1];
         firstById = new int[tables.stream().mapToInt(Table::id).max().orElseThrow() + 1];
         for (int i = 0; i < tables.size(); i++) {
@@ -48,7 +51,11 @@ final class PartitionNumbers implements Logs {
     @Override
     public int shardOf(int log) {
         int table = tableOf(log);
-        return tables.get(table).foundingShardOf(log - firstByIndex[table]);
+        return shards.now().shardAt(tables.get(table).slotOf(log - firstByIndex[table]));
+    }
+
+    void follow(ShardMap open) {
+        shards = open;
     }
 
     String tableName(int table) {
