@@ -100,7 +100,7 @@ final class Nonsense {
             return number();
         } else if (type == int.class || type == Integer.class) {
             return (int) number();
-        } else if (type == boolean.class) {
+        } else if (type == boolean.class || type == Boolean.class) {
             return random.nextBoolean();
         } else if (type == long[].class) {
             return IntStream.range(0, random.nextInt(5))
