@@ -1,9 +1,9 @@
 package braid.bench.cluster;
 
-import braid.model.ShardMap;
 import braid.bench.system.Logs;
 import braid.model.Feed;
 import braid.model.PartitionIds;
+import braid.model.ShardMap;
 import braid.model.Table;
 import java.util.List;
 import java.util.Optional;
