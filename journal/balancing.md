@@ -53,10 +53,15 @@ A joining node first runs a scratch cluster in its process (`WarmUp`). Its gain 
 CPU is uneven within each replica set, by the roles of leader and [spare follower](spare-follower.md), and no cut changes that. Three shards a set would, at three times the syncs and messages, so only a set whose leader is the limit gets them.
 The second workload now adds six nodes at a time.
 
+**Neither workload, nor the burst, was timed again after those changes**, since the quiet machine was taken. So the goal of 100 ms is not shown. On three cores of a busy machine, `grow-and-drain` at 1,500 writes a second
+(b863cd54) delivered everything. Its two moves cost 184 and 111 ms, of which their own steps took 85 and 49.
+
 ## What the random runs found
 
 Seed 58000007 never ended. An ended shard that had passed its latest values on asked all successors of its move whether a snapshot was complete, and each of those did the same. So the questions doubled with every split and merge:
 258,000 were under way. Each slot now takes one way (`ManyMovesTest`). A reader from the earliest still costs questions in the square of the moves.
+
+With balancing forced on, the main scenario then passed for 118 seeds from 58001000 (two of 200 shards were left out), and for 200 from 58002000 on b863cd54.
 
 ## Not done
 
