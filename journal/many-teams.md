@@ -53,7 +53,8 @@ Most changes were made together, so their own shares are known only from profile
   3,000 such tables came at 172 and 226 a second, where it had been 86.
 - With 5,000 groups, no single step of the loops now takes over 4%. Groups' ticks, heartbeats and checkpoints together take about a quarter.
 
-`IdleTeamsTest` counts visits, allocated bytes and written bytes beside 2,000 idle tables.
+`IdleTeamsTest` counts visits, allocated bytes and written bytes beside 2,000 idle tables. Five of its tests failed as they should with the walks put back: of watches, flows, facts,
+the file and retained tables. For watches that was 5.2 million visits, where 30,000 are allowed. No test counts the compactor's turns or the groups' ticks.
 
 ## Options for idle streams
 
