@@ -41,6 +41,9 @@ public final class Link {
     /** More in one sweep than echoes and pings take. */
     private static final int BULK_BYTES = 1024;
 
+    /** So much in about the last 32 sweeps can queue on a narrow way. With less, a late echo shows distance. */
+    private static final int LOAD_BYTES = 128 << 10;
+
     private record Call(long number, CompletableFuture<Message> reply, long deadline, boolean endsInDoubt) {}
 
     final Connection.Listener listener = new Events();
@@ -69,6 +72,7 @@ public final class Link {
     private int requestsOpen;
     private boolean heard;
     private long bytesRead;
+    private long recentBytes;
     private boolean receivesBulk;
 
     Link(Links links, String name, boolean dialled, int expected, Hello greeting, Function<Link, Liveness> liveness) {
@@ -261,6 +265,7 @@ public final class Link {
         boolean anyInput = heard || read > bytesRead;
         heard = false;
         receivesBulk = read - bytesRead >= BULK_BYTES;
+        recentBytes += read - bytesRead - recentBytes / 32;
         bytesRead = read;
         if (closed == null) {
             liveness.sweep(anyInput);
@@ -269,6 +274,10 @@ public final class Link {
 
     boolean receivesBulk() {
         return receivesBulk;
+    }
+
+    boolean receivesLoad() {
+        return recentBytes >= LOAD_BYTES;
     }
 
     void expireCalls(long now) {

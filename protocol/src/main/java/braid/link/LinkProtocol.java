@@ -200,9 +200,14 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * Sent by the accepting end when there was nothing else to send, so that silence means trouble.
      *
      * @param silentSweeps for how long it has heard nothing
+     * @param loaded whether it has lately received enough for a queue to form
      */
     @Tag(2)
-    public record Ping(int silentSweeps) implements Signal {}
+    public record Ping(int silentSweeps, boolean loaded) implements Signal {
+        public Ping(int silentSweeps) {
+            this(silentSweeps, false);
+        }
+    }
 
     /** Sent by the dialling end, one at a time. */
     @Tag(8)

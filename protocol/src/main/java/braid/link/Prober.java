@@ -63,6 +63,7 @@ final class Prober implements Liveness {
     private boolean mayJam;
 
     private boolean wasFull;
+    private boolean sendsLoad;
 
     /** How many echoes in a row were late while the link was full. One may be a pause of the other end. */
     private int lateAndFull;
@@ -89,6 +90,7 @@ final class Prober implements Liveness {
             work |= 1;
             workSinceAsked = true;
         } else if (asking && message instanceof Ping ping) {
+            sendsLoad = ping.loaded();
             missed |= sweepsSinceAsked >= ECHO_SWEEPS;
             judge(ping.silentSweeps() - ownSilence - 1, "it does not hear this side");
             lookForJam();
@@ -150,6 +152,7 @@ final class Prober implements Liveness {
             sweepsSinceAsked = 0;
             workSinceAsked = false;
             missed = false;
+            sendsLoad = false;
             mayJam = lastEchoWasLate ? mayJam : links.jams.isCalm();
             wasFull = false;
             link.signal(new EchoRequest());
@@ -188,7 +191,12 @@ final class Prober implements Liveness {
 
     private void onJammed() {
         links.jams.onTrouble();
-        boolean acts = mayJam && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
+        boolean canQueue = sendsLoad || lateAndFull > 0 || link.receivesLoad() || links.jams.hasJustActed();
+        boolean acts = mayJam
+                && canQueue
+                && link.isOpen()
+                && links.jams.isSpellNew()
+                && Integer.bitCount(work) >= STEADY_SWEEPS;
         mayJam = false;
         if (acts) {
             links.checkAll();

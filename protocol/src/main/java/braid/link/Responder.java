@@ -67,7 +67,7 @@ final class Responder implements Liveness {
     }
 
     private void signal() {
-        link.signal(echoOwed ? new EchoReply(loop.nowMicros() - askedAt) : new Ping(sweepsSinceHeard));
+        link.signal(echoOwed ? new EchoReply(loop.nowMicros() - askedAt) : new Ping(sweepsSinceHeard, link.receivesLoad()));
         echoOwed = false;
         sweepsSinceSent = 0;
         sweepsSinceSignal = 0;
