@@ -191,9 +191,10 @@ final class Prober implements Liveness {
 
     private void onJammed() {
         links.jams.onTrouble();
-        boolean canQueue = sendsLoad || lateAndFull > 0 || link.receivesLoad() || links.jams.hasJustActed();
+        if (!(sendsLoad || wasFull || link.receivesLoad() || links.jams.hasJustActed())) {
+            return; // Nothing shows that a queue could have formed.
+        }
         boolean acts = mayJam
-                && canQueue
                 && link.isOpen()
                 && links.jams.isSpellNew()
                 && Integer.bitCount(work) >= STEADY_SWEEPS;
