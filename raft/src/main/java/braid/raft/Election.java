@@ -82,6 +82,8 @@ final class Election {
         if (knowsMore(stuck ? self.lastSaved() : self.log.last(), canvass) || !couldLead(canvass.last())) {
             if (!loyal && role() == Role.FOLLOWER) {
                 startTrial(); // The asker has lost the leader too, and this log is the better one.
+            } else if (!loyal && role() == Role.PRE_CANDIDATE) {
+                ticksLeft = Math.min(ticksLeft, 1); // It may have ignored this trial while it still had the leader.
             }
             return;
         }
