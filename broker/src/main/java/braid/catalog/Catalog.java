@@ -12,6 +12,7 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
+import braid.model.PartitionSet;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Table;
@@ -200,6 +201,12 @@ public interface Catalog {
 
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
+
+    /** Returns the size of the keys and values of all records. */
+    long bytes();
+
+    /** Returns all partition ids of those tables. */
+    PartitionSet tableIds();
 
     /** Returns by id the formats of the feeds that have their own. The map never changes. */
     Map<Integer, KafkaFormat> kafkaFormats();
