@@ -4,6 +4,7 @@ import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
 
 import braid.link.Link;
 import braid.link.Pacer;
+import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -30,6 +31,7 @@ final class Senders {
     private Long2ObjectHashMap<Sender> bySession = new Long2ObjectHashMap<>();
     private Long2ObjectHashMap<Sender> byOlderSession = new Long2ObjectHashMap<>();
     private List<Sender> owed = new ArrayList<>();
+    private boolean isHurried;
 
     private static final class Sender {
         final Link link;
@@ -78,6 +80,11 @@ final class Senders {
             pacer.request();
         }
         sender.answers.add(ack);
+        if (ack.isRefusedWith(ErrorCode.TIMED_OUT) && !isHurried) {
+            // A new leader says this to each session's first batch, which can be sent again at once.
+            isHurried = true;
+            context.loop().execute(this::flush);
+        }
     }
 
     /** Tells those who send at this level or a higher one. */
@@ -91,6 +98,7 @@ final class Senders {
     }
 
     private void flush() {
+        isHurried = false;
         List<Sender> due = owed;
         owed = new ArrayList<>(due.size());
         for (Sender sender : due) {

@@ -30,6 +30,9 @@ import java.util.stream.Stream;
 /** A writer's producer sessions, whose batches travel together: one message to each proxy a tick. Owned by the loop. */
 final class ProducerSessions implements EndedSessions.Successors {
     private static final long WATCH_MICROS = 100_000;
+
+    /** By then the sessions that need no pause are ready to send again. */
+    private static final long RESEND_MICROS = 1_000;
     private static final long OPEN_AHEAD_AFTER_MICROS = 100_000;
     private static final int MOST_OPENED_AHEAD = 128;
     private static final int MESSAGE_BYTES = Limits.FRAME_BYTES / 4;
@@ -76,6 +79,7 @@ final class ProducerSessions implements EndedSessions.Successors {
         nodes.onLost((link, why) -> progress.onLost(link));
         nodes.onLost((link, why) -> lateProxies.onLost(link));
         nodes.onLost((link, why) -> all().forEach(session -> session.onLost(link, why)));
+        nodes.onLost((link, why) -> resendSoon());
     }
 
     void follow(List<WriteProtocol.Route> named, boolean leadToLeaders) {
@@ -243,6 +247,13 @@ final class ProducerSessions implements EndedSessions.Successors {
         }
     }
 
+    /** A change of leader or proxy takes several tries, and the first few do not wait for a tick either. */
+    private void resendSoon() {
+        if (!busy.isEmpty()) {
+            nodes.loop.schedule(RESEND_MICROS, this::sendSoon);
+        }
+    }
+
     private boolean isHeldUp(ProducerSession session) {
         if (ended.holdUp(session.range) && byShard.get(session.range.shard()) == session) {
             return true;
@@ -291,6 +302,9 @@ final class ProducerSessions implements EndedSessions.Successors {
                 session.onAck(from, ack);
             }
         }
+        if (written.acks().stream().anyMatch(ack -> ack.isRefusedWith(ErrorCode.NOT_LEADER) || ack.isRefusedWith(ErrorCode.TIMED_OUT))) {
+            resendSoon();
+        }
         for (ProducerSession session : ended.all()) {
             written.acks().forEach(ack -> session.onAck(from, ack));
         }
@@ -302,6 +316,7 @@ final class ProducerSessions implements EndedSessions.Successors {
         all().stream()
                 .filter(session -> affected.contains(session.range.shard()))
                 .forEach(session -> session.onResend(from));
+        resendSoon();
     }
 
     private void keepWatching() {

@@ -39,6 +39,9 @@ public final class LeaderHandover {
 
     private static final long LEAVE_STEP_MICROS = 20_000;
 
+    /** The last successor may still need this node's vote, and writers find the successors before they lose this node as their proxy. */
+    private static final long SETTLE_MICROS = 250_000;
+
     private final NodeContext context;
     private final Replicas replicas;
     private final CatalogCopy catalog;
@@ -116,8 +119,7 @@ public final class LeaderHandover {
                 || (replicas.hasOutdatedRoll() && waited < ROLL_LIMIT_MICROS)) {
             context.loop().schedule(LEAVE_STEP_MICROS, () -> passAllOn(since, left));
         } else {
-            // The last successor may still need this node's vote.
-            context.loop().schedule(LEAVE_STEP_MICROS, () -> left.complete(null));
+            context.loop().schedule(SETTLE_MICROS, () -> left.complete(null));
         }
     }
 

@@ -519,6 +519,10 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             return Instant.ofEpochMilli(Stamps.toMillis(stamp) - leadMillis);
         }
 
+        public boolean isRefusedWith(ErrorCode code) {
+            return failure != null && failure.code() == code;
+        }
+
         public static Ack refusing(Batch batch, BraidException why) {
             return new Ack(batch.shard, batch.session, batch.number, 0, new long[0], Failure.of(why));
         }
