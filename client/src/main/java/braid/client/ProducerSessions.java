@@ -33,6 +33,7 @@ final class ProducerSessions implements EndedSessions.Successors {
 
     /** By then the sessions that need no pause are ready to send again. */
     private static final long RESEND_MICROS = 1_000;
+
     private static final long OPEN_AHEAD_AFTER_MICROS = 100_000;
     private static final int MOST_OPENED_AHEAD = 128;
     private static final int MESSAGE_BYTES = Limits.FRAME_BYTES / 4;
@@ -302,7 +303,8 @@ final class ProducerSessions implements EndedSessions.Successors {
                 session.onAck(from, ack);
             }
         }
-        if (written.acks().stream().anyMatch(ack -> ack.isRefusedWith(ErrorCode.NOT_LEADER) || ack.isRefusedWith(ErrorCode.TIMED_OUT))) {
+        if (written.acks().stream()
+                .anyMatch(ack -> ack.isRefusedWith(ErrorCode.NOT_LEADER) || ack.isRefusedWith(ErrorCode.TIMED_OUT))) {
             resendSoon();
         }
         for (ProducerSession session : ended.all()) {
