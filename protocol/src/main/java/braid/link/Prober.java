@@ -194,10 +194,7 @@ final class Prober implements Liveness {
         if (!(sendsLoad || wasFull || link.receivesLoad() || links.jams.hasJustActed())) {
             return; // Nothing shows that a queue could have formed.
         }
-        boolean acts = mayJam
-                && link.isOpen()
-                && links.jams.isSpellNew()
-                && Integer.bitCount(work) >= STEADY_SWEEPS;
+        boolean acts = mayJam && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
         mayJam = false;
         if (acts) {
             links.checkAll();

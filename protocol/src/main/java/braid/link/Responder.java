@@ -67,7 +67,8 @@ final class Responder implements Liveness {
     }
 
     private void signal() {
-        link.signal(echoOwed ? new EchoReply(loop.nowMicros() - askedAt) : new Ping(sweepsSinceHeard, link.receivesLoad()));
+        link.signal(
+                echoOwed ? new EchoReply(loop.nowMicros() - askedAt) : new Ping(sweepsSinceHeard, link.receivesLoad()));
         echoOwed = false;
         sweepsSinceSent = 0;
         sweepsSinceSignal = 0;
