@@ -144,7 +144,7 @@ final class NativeRequests {
             return mutator.number(plausible);
         } else if (type == int.class || type == Integer.class) {
             return (int) mutator.number(plausible);
-        } else if (type == boolean.class) {
+        } else if (type == boolean.class || type == Boolean.class) {
             return mutator.random.nextBoolean();
         } else if (type == String.class) {
             return mutator.text(names);
