@@ -318,7 +318,6 @@ final class HiddenFeedsTest {
                         "WhoAmI",
                         // It needs a right for each table that it names, and this one names none.
                         "ListKeptTables",
-                        "MeasurePartitions",
                         "ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",

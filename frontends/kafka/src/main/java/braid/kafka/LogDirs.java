@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.client.BraidClient;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.TopicAdminProtocol.MeasurePartitions;
 import braid.protocol.TopicAdminProtocol.PartitionSize;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsPartition;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsResult;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsTopic;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Answers DescribeLogDirs. A node has one folder, and a feed takes no room in it. */
 final class LogDirs {
@@ -33,11 +35,14 @@ final class LogDirs {
                         .filter(name -> asked == null || asked.find(name) != null)
                         .toList())));
         return KafkaErrors.orElse(
-                        measured.thenApply(sizes -> resultOf(call.request(), sizes)),
-                        why -> new DescribeLogDirsResult()
-                                .setErrorCode(KafkaErrors.ofTopic(why).code()))
-                .thenApply(result -> new DescribeLogDirsResponseData()
-                        .setResults(List.of(result.setLogDir(folderOf(call.broker().context)))));
+                measured.thenApply(sizes -> replyWith(call, resultOf(call.request(), sizes))),
+                why -> why.code() == ErrorCode.FORBIDDEN
+                        ? new DescribeLogDirsResponseData().setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code())
+                        : replyWith(call, new DescribeLogDirsResult().setErrorCode(KafkaErrors.ofTopic(why).code())));
+    }
+
+    private static DescribeLogDirsResponseData replyWith(Call<?> call, DescribeLogDirsResult result) {
+        return new DescribeLogDirsResponseData().setResults(List.of(result.setLogDir(folderOf(call.broker().context))));
     }
 
     static String folderOf(FrontendContext node) {

@@ -34,6 +34,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
@@ -156,6 +157,18 @@ final class KafkaSecurityTest extends SecuredFixture {
                 assertThatThrownBy(change.apply(other)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
                 change.apply(owner).get();
             }
+        }
+    }
+
+    @Test
+    void onlyATokenThatMaySeeTheMetricsIsToldOfANodesDisk() throws Exception {
+        try (var owner = Admin.create(settings(cluster.token(Level.ADMIN, "wages").secret(), Map.of()));
+                var watcher = Admin.create(settings(cluster.token(Level.SEE, "*").secret(), Map.of()))) {
+            assertThatThrownBy(owner.describeLogDirs(List.of(0)).allDescriptions()::get)
+                    .hasCauseInstanceOf(ClusterAuthorizationException.class);
+            assertThat(watcher.describeLogDirs(List.of(0)).descriptions().get(0).get().values())
+                    .singleElement()
+                    .satisfies(folder -> assertThat(folder.usableBytes()).isPresent());
         }
     }
 
