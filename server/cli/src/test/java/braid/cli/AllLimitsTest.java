@@ -112,7 +112,7 @@ final class AllLimitsTest extends SmallHeapFixture {
     }
 
     private static String longName(String start) {
-        return start + "-".repeat(128 - start.length());
+        return start + "-".repeat(Limits.NAME_CHARS - start.length());
     }
 
     private static String groupName(int number) {
