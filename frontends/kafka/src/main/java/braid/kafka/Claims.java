@@ -74,7 +74,7 @@ final class Claims {
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         return claim(call, name, offset).thenCompose(claim -> {
-            RecordDeletion.requireKept(call.broker(), claim.feed, claim.stream, offset);
+            RecordDeletion.requireKept(call.broker(), claim, offset);
             return gate.admit(call.broker().loop, claim, offset);
         });
     }

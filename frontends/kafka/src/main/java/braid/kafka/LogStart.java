@@ -41,7 +41,7 @@ final class LogStart {
             return FetchPosition.UNKNOWN;
         }
         return Math.max(
-                partition.cache.broker.context.deletedBelow(partition.feed, partition.stream),
+                RecordDeletion.startOf(partition.cache.broker, partition.feed, partition.stream, partition.numbering),
                 position < partition.end()
                         ? partition.numbering.offsetAfter(position)
                         : partition.numbering.offsetAt(position));

@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.link.Futures;
+import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -30,9 +31,14 @@ final class RecordDeletion {
 
     private RecordDeletion() {}
 
+    /** Returns the offset below which records are deleted. If a forced recovery has given that one up, it is where the gap begins. */
+    static long startOf(Broker broker, Feed feed, int partition, Numbering numbering) {
+        return numbering.offsetAt(numbering.positionsBelow(broker.context.deletedBelow(feed, partition)));
+    }
+
     /** Throws if the record at an offset has been deleted. Its file may not have been trimmed yet. */
-    static void requireKept(Broker broker, Feed feed, int partition, long offset) {
-        long start = broker.context.deletedBelow(feed, partition);
+    static void requireKept(Broker broker, Claim claim, long offset) {
+        long start = startOf(broker, claim.feed(), claim.stream(), claim.numbering());
         if (offset < start && start > 0) {
             throw new BraidException(
                     ErrorCode.CURSOR_EXPIRED,
