@@ -38,7 +38,10 @@ final class LogDirs {
                 measured.thenApply(sizes -> replyWith(call, resultOf(call.request(), sizes))),
                 why -> why.code() == ErrorCode.FORBIDDEN
                         ? new DescribeLogDirsResponseData().setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code())
-                        : replyWith(call, new DescribeLogDirsResult().setErrorCode(KafkaErrors.ofTopic(why).code())));
+                        : replyWith(
+                                call,
+                                new DescribeLogDirsResult()
+                                        .setErrorCode(KafkaErrors.ofTopic(why).code())));
     }
 
     private static DescribeLogDirsResponseData replyWith(Call<?> call, DescribeLogDirsResult result) {

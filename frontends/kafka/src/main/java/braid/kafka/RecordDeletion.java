@@ -1,7 +1,7 @@
 package braid.kafka;
 
-import braid.link.Futures;
 import braid.kafka.Claims.Claim;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;

@@ -162,11 +162,17 @@ final class KafkaSecurityTest extends SecuredFixture {
 
     @Test
     void onlyATokenThatMaySeeTheMetricsIsToldOfANodesDisk() throws Exception {
-        try (var owner = Admin.create(settings(cluster.token(Level.ADMIN, "wages").secret(), Map.of()));
-                var watcher = Admin.create(settings(cluster.token(Level.SEE, "*").secret(), Map.of()))) {
+        try (var owner = Admin.create(
+                        settings(cluster.token(Level.ADMIN, "wages").secret(), Map.of()));
+                var watcher =
+                        Admin.create(settings(cluster.token(Level.SEE, "*").secret(), Map.of()))) {
             assertThatThrownBy(owner.describeLogDirs(List.of(0)).allDescriptions()::get)
                     .hasCauseInstanceOf(ClusterAuthorizationException.class);
-            assertThat(watcher.describeLogDirs(List.of(0)).descriptions().get(0).get().values())
+            assertThat(watcher.describeLogDirs(List.of(0))
+                            .descriptions()
+                            .get(0)
+                            .get()
+                            .values())
                     .singleElement()
                     .satisfies(folder -> assertThat(folder.usableBytes()).isPresent());
         }
