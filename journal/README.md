@@ -25,6 +25,9 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | Entry | Subject |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its stages, its limit, and what gives way first |
+| [the-tail](the-tail.md) | The collector, background threads, and what else made the slowest 1% |
+| [balancing](balancing.md) | Splitting, merging and moving shards by load |
+| [many-teams](many-teams.md) | Thousands of tables and groups, and partitions that fill a heap |
 | [stage-trace](stage-trace.md) | A trace of stages that no message carries |
 | [measured-tick](measured-tick.md) | A tick that follows each node |
 | [cheap-rounds](cheap-rounds.md) | What a round costs |
@@ -54,7 +57,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [idle-costs](idle-costs.md) | Amortised checkpoints, and counting what readiness examines |
 | [readiness-by-range](readiness-by-range.md) | Readiness by range |
 | [overload](overload.md) | Coming back after many readers fall behind together |
-| [catching-up](catching-up.md) | Pacing history by the live readers' wait |
+| [catching-up](catching-up.md) | Reading history on all cores, paced by the live readers' wait |
 | [scaling](scaling.md) | From 48 machines to 912: entrances, junctions and relays |
 | [wide-mergers](wide-mergers.md) | Keeping a merger of hundreds of shards live, and links that die in one direction |
 | [fairness](fairness.md) | A gate before the leader, and one rule for shares |
@@ -96,6 +99,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [only-voters](only-voters.md) | When an only voter believes its log |
 | [old-disks](old-disks.md) | An old disk never serves alone |
 | [host-names](host-names.md) | Trying every address of a name, and noticing a host that has vanished |
+| [rolling-upgrades](rolling-upgrades.md) | Upgrading a node at a time, and going back |
 | [orchestrators](orchestrators.md) | Readiness while a cluster forms, and clients that follow moving nodes |
 
 ## Restores and forced recoveries
@@ -108,6 +112,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [drawn-histories](drawn-histories.md) | A history's id is drawn, and its folders are known |
 | [lookalikes](lookalikes.md) | Runs that no node can tell apart |
 | [unnamed-rollbacks](unnamed-rollbacks.md) | Why a Kafka consumer cannot be told of a rollback that nobody names |
+| [losses-and-retired-shards](losses-and-retired-shards.md) | Losses together with moves and retired shards |
 | [salvage](salvage.md) | Keeping and salvaging what a forced recovery loses |
 | [lost-files](lost-files.md) | A returning node saves what was lost, and needs no consent |
 | [salvaged-ids](salvaged-ids.md) | A salvaged change carries its id |
@@ -145,6 +150,11 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | --- | --- |
 | [kafka-answer-fields](kafka-answer-fields.md) | True fields in Kafka's answers |
 | [kafka-brokers](kafka-brokers.md) | Which nodes Kafka clients are sent to |
+| [kafka-topics](kafka-topics.md) | Compacted topics, and changes to topics |
+| [kafka-consumer-protocol](kafka-consumer-protocol.md) | The new group protocol, and topic ids |
+| [kafka-quiet-partitions](kafka-quiet-partitions.md) | Fetch sessions |
+| [kafka-compression](kafka-compression.md) | Compressing a batch once for all consumers |
+| [kafka-wait](kafka-wait.md) | Where a Kafka client's wait goes |
 | [kafka-cache](kafka-cache.md) | One run of encoded batches for each partition |
 | [kafka-gaps](kafka-gaps.md) | Refused offsets, full disks, the search by time, and uneven trims |
 | [kafka-group-errors](kafka-group-errors.md) | Errors that a Kafka group's program really sees |

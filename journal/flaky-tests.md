@@ -16,3 +16,12 @@ Every test has ten minutes, in a thread of its own, and a failure prints its pro
 
 **How many JVMs (CD21).** Eight modules at once with four JVMs each allowed 32. Now two modules run at once. Maven then took about 24 minutes against 21, both beside much other work; one module at a time would have taken 40, by the modules' sum.
 Debezium's cases were the longest path, at 987 s with one that timed out, and take 587 s two at a time.
+
+## A node hung up on a Kafka client
+
+`AllLimitsTest` passed nine runs of CI and failed the tenth (d1605634), with an end of file on a Kafka socket and no log.
+
+- **Wrong guesses:** an eviction by the memory budget, and the collector. The budget held under 2 MiB, and pauses were under 20 ms.
+- **The trace:** a thread that printed the loop's stack whenever it stood still, while the test's last steps ran in a loop. Two nodes stood still for over 4 s in `LagRound`,
+  which read the retention of 1,024 tables for each of 4,096 streams. After 2 s a node takes itself for paused, and sends its Kafka clients away. The failing run itself left no evidence, so this is the likely cause.
+- **The mend:** `KeptTimes` goes through a feed's tables once. The same probe then saw no stall of a second, at a load of up to 170. No test counts this work. The fixture now prints the node's log when a socket ends.
