@@ -39,7 +39,7 @@ final class BatchInterval {
     private static final int TICKS_FOR_A_COMMIT = 4;
 
     /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
-    private static final long RESERVE_MICROS_A_REPLICA = 68;
+    private static final long RESERVE_MICROS_A_REPLICA = 40;
 
     /** The least tick for code that is not compiled yet. */
     private static final long COLD_MICROS = 14_000;

@@ -87,9 +87,9 @@ class BatchIntervalTest {
         assertThat(needed(20_000, 1, 1, 1, 1e6)).isEqualTo(20_000);
         assertThat(reserve(6, false)).isEqualTo(2_000);
         assertThat(reserve(6, true)).isEqualTo(14_000);
-        assertThat(reserve(3 * 48, false)).isEqualTo(10_000);
-        assertThat(reserve(3 * 96, false)).isEqualTo(20_000);
-        assertThat(reserve(3 * 96, true)).isEqualTo(20_000);
+        assertThat(reserve(3 * 48, false)).isEqualTo(6_000);
+        assertThat(reserve(3 * 96, false)).isEqualTo(12_000);
+        assertThat(reserve(3 * 96, true)).isEqualTo(14_000);
         assertThat(reserve(3 * 960, false)).isEqualTo(40_000);
     }
 
