@@ -76,7 +76,7 @@ No target is met. **On 48 nodes the p99 is worse in all three runs, on over half
 Most of the slowest deliveries' time in the two bad runs, 347 and 212 ms, passed between the relay and the worker. That was not traced further, so it may be the tick, the writes in slices, the relays' new messages or the benchmark's readers.
 The tick ended at 13 ms in the two quieter runs. Those runs had a reserve of 40 µs a replica.
 
-It was then raised to 68, which holds this cluster at 20 ms, as before (159b8db1). That removes the symptom, and the cause of the tail at 13 ms is still unknown. Every delivery was right. The brackets have the seconds that the cores waited for the host.
+It was then raised to 68, which holds this cluster at 20 ms, as before (159b8db1). That removes the symptom, and the cause of the tail at 13 ms was [traced later](the-tail.md#48-nodes). Every delivery was right. The brackets have the seconds that the cores waited for the host.
 
 | Tidewell | First | Second | Third |
 | --- | --- | --- | --- |

@@ -202,3 +202,51 @@ These ran on another set of machines, at a tick of 16 to 20 ms. The hosts' noise
 - **Of the median: hops and the tick.** The first stage takes 5 to 7 ms, the hop to the leader 2, and the commit 3 to 4, against 2.7 for a bare round trip and sync. Direct writes are the next 2 ms.
   One slow leader still lengthens the tick for all, through the time of its commits.
 - **On one quiet machine: the collector,** which was not changed.
+
+## The third table
+
+This is `a796e95a` on one machine of 32 cores, after [the work on the tail](the-tail.md), in turn with release 0.6.1. Runs had 14 s of warm-up on three nodes and 11 s on 48, and 7 s measured. Every delivery was right.
+Each cell is p50 / p99 in ms, server cores, and in brackets the cores that the host withheld. The row with 96 shards has today's reserve, through a switch. Nothing was run on separate servers.
+
+| Tidewell | First | Second | Third | The limit's p99 |
+| --- | --- | --- | --- | --- |
+| 3 nodes, 0.6.1 | 44 / 123, 4.8 (8.3) | 18.7 / 32.6, 3.3 (0) | 16.1 / 26.8, 3.3 (0) | 5.4 |
+| 3 nodes, twelve shards | 205 / 483, 4.5 (17) | 35 / 105, 5.6 (9.6) | **11.0 / 20.7**, 4.6 (0) | |
+| 3 nodes, one log (`cluster.moves`) | 1,073 / 8,716, 3.9 (20) | 23 / 48, 6.1 (9.4) | **6.8 / 13.5**, 5.8 (0) | |
+| 48 nodes, 0.6.1 | 8,913 / 15,794, 10.9 (18) | 30 / 174, 10.9 (2.9) | 23.4 / 36.9, 7.3 (0) | 10 |
+| 48 nodes, 96 shards | 8,192 / 16,908, 10.8 (18) | 17.5 / 30.7, 10.7 (0) | **17.9 / 31.0**, 10.9 (0.1) | |
+| 48 nodes, 16 logs (`cluster.moves`) | 7,569 / 12,845, 10.2 (16) | 15.4 / 31.9, 12.2 (0) | **13.9 / 53.2**, 12.0 (0) | |
+
+Only the third round was quiet throughout. There the p99 is 0.77 and 0.50 of 0.6.1's on three nodes, and 0.84 and **1.44** on 48. In that last run the median second had 28.7 ms, and one stall of 155 ms was not traced.
+The limits are those of the first table. So one log on three nodes waits 2.5 times the limit, and 48 nodes three times.
+
+The stages are from quiet runs of the two series before, since the benchmark did not yet follow shards that had moved. Each cell is the mean in ms, and then the mean in the slowest 1%.
+
+| Until | 3 nodes, twelve shards (`2029cf06`) | 3 nodes, one log (`87019641`) | 48 nodes, 16 logs (`2029cf06`) |
+| --- | --- | --- | --- |
+| Tick, ms | 4 | 2.5 | 8 |
+| The proxy, with the tick | 4.8 / 8.4 | 2.8 / 9.4 | 6.0 / 13.2 |
+| The leader | 0.6 / 1.4 | 0.3 / 0.4 | 0.7 / 1.6 |
+| Gathered and encoded | 0.4 / 0.7 | 0.3 / 0.6 | 0.3 / 0.4 |
+| Committed and applied | 2.2 / 3.6 | 2.2 / 2.9 | 2.7 / 6.2 |
+| Merged | 0.4 / 0.6 | 0.4 / 0.9 | 0.3 / 0.4 |
+| The relay, and sent | 1.0 / 2.3 | 0.4 / 3.1 | 2.2 / 3.5 |
+| The worker | 1.2 / 3.4 | 1.2 / 4.7 | 0.7 / 2.1 |
+| **Wait p50 / p99** | **10.3 / 17.7** | **6.9 / 14.6** | **12.5 / 25.5** |
+| Of the slowest, in collectors' pauses | 1.4 | 1.1 | 0.1 |
+
+| Cores' worth running / waiting for a core | Twelve shards | One log | 48 nodes |
+| --- | --- | --- | --- |
+| Loops | 1.6 / 0.1 | 1.6 / 0.0 | 9.2 / 3.8 |
+| Socket threads | 2.0 / 1.0 | 2.6 / 0.8 | |
+| Journal | 0.2 / 0.3 | 0.4 / 0.4 | 1.5 / 1.8 |
+| History | 0.7 / 0.3 | 0.9 / 0.2 | 0.9 / 0.6 |
+| The benchmark's writers | 0.9 / 0.3 | 0.9 / 0.4 | 0.6 / 0.3 |
+| The benchmark's readers | 4.1 / 0.6 | 5.7 / 0.2 | 3.7 / 0.7 |
+
+### What stands in the way now
+
+- **8 ms on three nodes.** The median alone is 6.8. A change wakes about a dozen threads in turn, and polling in place of sleeping gains 1.3 ms for three cores. All three loops are 55% busy with flat profiles, so the tick cannot fall further.
+  The slowest 1% lose most in the first and last stages, which run in the benchmark's process.
+- **15 ms on 48.** A round of 16 replica sets costs about 75 ms of CPU, so half the machine allows a tick of 8 to 10 ms. Two logs with the optimising compiler had 8.2 / 20.7 ms on 6.3 cores, in one run.
+- **The host,** in half of all runs. With 9 cores withheld, the median is three times as long.
