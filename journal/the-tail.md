@@ -40,7 +40,7 @@ A node keeps only 8 to 15 MB of byte arrays alive, and about 30 MB are left afte
 - The scrub built a copy of each window and dropped it, which was about 35% of a follower's garbage. It now checks windows in one reused buffer.
 - A frame of pages is decoded in a reused array, since each page is copied out of it anyway. Pieces are joined in one before they are packed.
 
-With one log, three nodes now pause about once a second in all, for 4 to 6 ms, which is 0.4 to 0.6% of the time. With twelve shards it is 0.6 to 0.7%, against 1.5% before. These changes were not timed alone.
+With one log, three nodes now pause about once a second in all, for 4 to 6 ms, which is 0.4 to 0.6% of the time. With twelve shards it is 0.6 to 0.8%, against 1.5% before. These changes were not timed alone.
 
 The benchmark's own process pauses as much: twice in three seconds, for 5 to 9 ms. Half of its 3 GB of garbage a second is the library's copy of each page. That copy stays, since without it one held page would keep its whole message in memory.
 A young generation of 40 GB for the benchmark gave 6.2 / 12.5, against 6.8 / 13.5. **That gain would come from the benchmark,** and is not in the figures.

@@ -248,5 +248,5 @@ The stages are from quiet runs of the two series before, since the benchmark did
 
 - **8 ms on three nodes.** The median alone is 6.8. A change wakes about a dozen threads in turn, and polling in place of sleeping gains 1.3 ms for three cores. All three loops are 55% busy with flat profiles, so the tick cannot fall further.
   The slowest 1% lose most in the first and last stages, which run in the benchmark's process.
-- **15 ms on 48.** A round of 16 replica sets costs about 75 ms of CPU, so half the machine allows a tick of 8 to 10 ms. Two logs with the optimising compiler had 8.2 / 20.7 ms on 6.3 cores, in one run.
-- **The host,** in half of all runs. With 9 cores withheld, the median is three times as long.
+- **15 ms on 48.** A round of 16 replica sets costs about 100 ms of CPU at a tick of 8 ms, so half the machine allows a tick of 8 to 10 ms. Two logs with the optimising compiler had 8.2 / 20.7 ms on 6.3 cores, in one run.
+- **The host,** in a third of all runs. With 9 cores withheld, the median is three times as long.
