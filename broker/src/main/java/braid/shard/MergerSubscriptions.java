@@ -45,7 +45,7 @@ final class MergerSubscriptions {
     MergerSubscriptions(Shard shard, NodeContext context) {
         this.shard = shard;
         this.context = context;
-        this.cuts = new PieceCuts(shard.replica(), shard.logs()::watchedBounds, context.peers());
+        this.cuts = new PieceCuts(shard.replica(), shard.logs(), context.peers());
     }
 
     void add(MergerSubscription watch) {

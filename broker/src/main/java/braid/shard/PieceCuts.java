@@ -1,12 +1,12 @@
 package braid.shard;
 
+import braid.partition.PartitionLogs;
 import braid.peer.Peers;
 import braid.replication.Replica;
 import braid.shard.ShardProtocol.CutAt;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * Where a shard's leader cuts its blocks: at the bounds of the shares that mergers read from any replica. A merger then takes whole
@@ -16,8 +16,11 @@ final class PieceCuts {
     /** While thousands of readers come, their bounds are put together anew only after one entry for so many of them. */
     private static final int BOUNDS_AN_ENTRY = 256;
 
+    /** Each is kept on two nodes and sent with every change, so a follower with more tells none. */
+    private static final int MOST_TOLD = 16_384;
+
     private final Replica replica;
-    private final Supplier<long[]> watched;
+    private final PartitionLogs logs;
     private final Peers peers;
     private final Map<Integer, long[]> byFollower = new HashMap<>();
     private long[] own = {};
@@ -27,23 +30,22 @@ final class PieceCuts {
     private long[] told = {};
     private long toldInTerm;
 
-    /** {@code watched} gives the same array for as long as this replica's bounds are unchanged. */
-    PieceCuts(Replica replica, Supplier<long[]> watched, Peers peers) {
+    PieceCuts(Replica replica, PartitionLogs logs, Peers peers) {
         this.replica = replica;
-        this.watched = watched;
+        this.logs = logs;
         this.peers = peers;
     }
 
     /** Returns the rising partition ids that no piece should span. */
     long[] all() {
         if (++entriesSinceUnion > all.length / BOUNDS_AN_ENTRY) {
-            if (wasTold || !Arrays.equals(own, watched.get())) {
+            if (wasTold || !Arrays.equals(own, logs.watchedBounds())) {
                 byFollower.keySet().retainAll(replica.members().all());
-                all = byFollower.values().stream().reduce(watched.get(), PieceCuts::union);
+                all = byFollower.values().stream().reduce(logs.watchedBounds(), PieceCuts::union);
                 wasTold = false;
                 entriesSinceUnion = 0;
             }
-            own = watched.get();
+            own = logs.watchedBounds();
         }
         return all;
     }
@@ -66,7 +68,7 @@ final class PieceCuts {
 
     /** Sends nothing unless the bounds or the leader have changed. */
     void tellLeader() {
-        long[] bounds = watched.get();
+        long[] bounds = logs.watchedBounds(MOST_TOLD);
         boolean known = Arrays.equals(bounds, told) && (bounds.length == 0 || toldInTerm == replica.term());
         if (!known && !replica.isLeader() && replica.leader() != Replica.NO_LEADER) {
             told = bounds;

@@ -59,6 +59,11 @@ public final class PartitionLogs {
         return watchers.bounds();
     }
 
+    /** Returns the same, or none if there may be more than so many. */
+    public long[] watchedBounds(int most) {
+        return watchers.mostBounds() > most ? new long[0] : watchers.bounds();
+    }
+
     /**
      * Runs {@code onReady} inside each {@link #append} to one of these partitions, and after a {@link #restore}.
      * Register before the first read, and no change can fall between the two.

@@ -28,16 +28,23 @@ public final class Watchers {
     private final SortedSet<Integer> changed = new TreeSet<>();
 
     private long[] bounds = {};
+    private long registeredBounds;
 
     /** Adds a watcher, and returns what removes it. Both may happen during a wake-up. */
     public Runnable add(PartitionSet partitions, Runnable onReady) {
         Watcher watcher = new Watcher(partitions, onReady);
         all.add(watcher);
+        registeredBounds += partitions.bounds().length;
         forEachTableOf(partitions, table -> {
             byTable.computeIfAbsent(table, OfTable::new).add(watcher);
             changed.add(table);
         });
         return () -> remove(watcher);
+    }
+
+    /** Returns the most {@link #bounds} that there can be, without working them out. */
+    public long mostBounds() {
+        return registeredBounds;
     }
 
     /** Returns the rising ids within tables at which some watcher's partitions begin or end. */
@@ -91,6 +98,7 @@ public final class Watchers {
     private void remove(Watcher watcher) {
         if (all.remove(watcher)) {
             watcher.onReady = null;
+            registeredBounds -= watcher.partitions.bounds().length;
             forEachTableOf(watcher.partitions, table -> {
                 if (!byTable.get(table).hasOthersAfterRemoval()) {
                     byTable.remove(table);
