@@ -12,6 +12,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class MirrorRestartTest extends Mirrors {
@@ -67,21 +69,27 @@ class MirrorRestartTest extends Mirrors {
         assertThat(read(kafka, "braid.documents", 1).get(0)).hasSizeGreaterThan(1 << 20);
     }
 
-    /** Releases up to 0.6.1 made its topics so. With these settings they are named just like those of a mirror from Braid. */
-    @Test
-    void stopsRatherThanCopyAgainOnceAnUncompactedTopicHasLostItsProgress() throws Exception {
-        String[] settings = {
+    /** Releases up to 0.6.1 made its topics so. With the other settings they are named just like those of a mirror from Braid. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stopsRatherThanCopyAgainOnceAnUncompactedTopicHasLostItsProgress(boolean hasDefaults) throws Exception {
+        String copy = hasDefaults ? "kafka.orders" : "orders";
+        String[] others = {
             "replication.policy.class = org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
             "offset-syncs.topic.location = target",
             "braid->kafka.emit.heartbeats.enabled = false",
             "emit.checkpoints.enabled = false"
         };
+        String[] settings = hasDefaults ? new String[0] : others;
         String kafka = startOtherSide();
         createTopics(1, PROGRESS, "mm2-configs.kafka.internal", "mm2-status.kafka.internal");
         send(kafka, "orders", 1, 0, 1);
         Program mirror = startMirror(kafka, "kafka->braid", settings);
-        awaitTopic(kafkaServers(), "orders");
-        read(kafkaServers(), "orders", 1);
+        awaitTopic(kafkaServers(), copy);
+        if (hasDefaults) {
+            awaitTopic(kafkaServers(), "kafka.checkpoints.internal");
+        }
+        read(kafkaServers(), copy, 1);
         stop(mirror);
         assertThat(countIn(PROGRESS)).isPositive();
         expireEverything();
@@ -89,7 +97,7 @@ class MirrorRestartTest extends Mirrors {
         Program again = startMirror(kafka, "kafka->braid", settings);
         awaitEnd(again);
         assertThat(again.output()).contains("Not authorized to access topics: [" + PROGRESS + "]");
-        assertThat(countIn("orders")).isEqualTo(1);
+        assertThat(countIn(copy)).isEqualTo(1);
     }
 
     /** Returns whether it has stored an offset for so many partitions of a topic. */
