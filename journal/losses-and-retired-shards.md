@@ -38,9 +38,24 @@ Each fix was checked by replaying the seed on its own commit, with only the mend
 | --- | --- | --- |
 | 81001071, ae9ddcb3 | The leader of a rival recovery was taken for the shard's. The only node with the cluster's own history was no voter there and had a full disk, so it was moved off the shard. | A leader of an era that is not on record moves nothing (`RivalLeaderTest`). My first guess, that only its own reports mattered, left the seed failing. **It needs no move.** |
 | 82000296, d1605634 | A snapshot's flow passed a shard without rows and failed in the next, each time before the leaders had judged the cursor. Their refusal was dropped. | The refusal holds for any flow (`LatestValuesTest`). **It needs no move.** |
-| 82000682 and 83000549, d1605634 | As seed 725: sixteen lookups of 110 ms each, with no heartbeat, in a session of 2 s. | The member. Seed 725 was not replayed, since its commit is not on record. |
+| 82000682, 83000549 and 83000635, d1605634; 5700002, 36482194 | As seed 725: sixteen lookups of 110 ms each, with no heartbeat, in a session of 2 s. | The member. Seed 725 was not replayed, since its commit is not on record. |
 | 82000816, d1605634 | A click was in no history file, and was trimmed after the last reader had begun. | The check |
 | 84000236, a12f60b7 | All clocks went back 3 ms before the time that a reader named. | The check |
 | 84000273, a12f60b7 | The disk that was put back was 27 s old. | The harness |
 | 1490337, ac322133 | A silent HTTP worker after an unnamed rollback | A limit |
 | 1510028, 2f8519b1 | A needless notice of removed changes | **Open**, with a test (`NeedlessNoticesTest`). The check is unchanged, and fails on such a seed. |
+
+Seed 85000511 of 3b78b127, with `--moves`, passed, but took minutes. Its nodes sent over 8 million reports of their load in 90 s of real time. A node passes a report on at once if its tick is far too short, and by reading, nodes with
+shards in several branches of the proxy tree can follow each other in a ring. Passing on only a report that asks for more than the last one left fewer than 20,000 in the whole run. The ring itself would stay, and no node in it decides the tick.
+A real cluster has several branches only above 96 nodes. It was found after the last landing of code.
+
+## Counts
+
+All of these had moves forced on. That is far from the 15,000 clean seeds which would make moves the default.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| d1605634 | 800, from 83000000 | 2 |
+| a12f60b7, with balancing | 400, from 84000000 | 2 |
+| 3b78b127, with all the fixes above | 600, from 85000000 | 0 |
+| The same, patched so that each run has a loss and retires shards | 80, and 40 shortly before it | 0 |
