@@ -26,3 +26,36 @@ at most 37 ms in any second, against 16 to 22 afterwards.
 A feed with seven streams of its own read 2.8 million a second in one run on a busy machine. Its streams cut through the stored pieces, which are then expanded and packed again.
 
 Not measured: 20 GB of history, or reads that miss the page cache.
+
+## On all cores
+
+**Problem.** A shorter tick had made a late team slower than on 0.6.1: a p99 of 7 s against 4.7. One cursor read 0.7 million changes a second on either, since two threads read all history.
+
+Four things came from the set-aside work, changed to fit the heap's shares: any worker serves any shard (`ReadWorkers`), the next windows are loaded side by side (`Prefetcher`), runs are sorted in reused arrays (`RunsByStamp`),
+and the pace allows for the healthy wait's own deviation. Single runs of `workloads/catching-up` with 4 million changes at 800b42cf, in which switches took turns. Each cell is million changes a second, and the live p99 in ms, which was about 10 before.
+
+| | One cursor, 12 shards | One cursor, one log | 32 streams, 12 shards |
+| --- | --- | --- | --- |
+| 0.6.1, three runs | 0.6 to 0.9; 12 to 15 | | 1.0 to 1.5; 18 to 34 |
+| All four | 1.6, 1.8; 18, 14 | 2.9, 4.9; 15, 13 | 1.7, 1.6; 43, 29 |
+| Without the deviation | 1.4; 13 | | 1.9; 21 |
+| Without prefetching | 1.8; 14 (and no pace) | 1.1; 10 | |
+| Without a pace | 1.7; 17 | 6.7; 17 | 9.5; 67 |
+
+- **A wrong guess:** that the pace held one cursor back. With twelve shards neither it nor prefetching changed anything. The prefetcher gave segments only to as many readers as there were workers, so twelve shards got none,
+  and the merger waited for each shard's window in turn. Each reader now gets two if the heap has room. That took the second read from 1.8 to 2.6 to 3.4 million, in other runs with fewer changes.
+- **The deviation shows no gain by itself** in these single runs. The sorting was not timed by itself.
+- **By streams the pace is the limit,** and it does not protect the live team as it should. It watches commits on the node, and not the merger or the collector. That is the next thing to trace.
+
+Three runs in turn, of 282aad5f against 0.6.1. The first run of 0.6.1 had a busy host.
+
+| | 0.6.1 | Now |
+| --- | --- | --- |
+| One cursor, 2.4 million changes, the first and the second read, s | 2.8 to 3.6; 3.2 to 4.1 | 1.3; 0.7 to 0.9 |
+| The live p99 beside them | 13 to 15; 12 to 14 | **18 to 19; 14 to 17** |
+| By streams, s | 2.4, 2.2, 1.8 | 1.4, 1.1, 1.6 |
+| The live p99 beside it | 28, 22, 22 | **48, 55, 44** |
+| `speed/catch-up`, the late team's p99, s | 5.0, 5.5, 5.1 | 4.8, 4.8, 4.6 |
+| The live p99 beside it | 35, 27, 25 | **43, 37, 36** |
+
+The goal of 6 million under one cursor was reached only with one log and no pace. HTTP reads 0.43 million, as before. Kafka, a cold disk and refilling were not timed or changed.

@@ -25,3 +25,9 @@ Debezium's cases were the longest path, at 987 s with one that timed out, and ta
 - **The trace:** a thread that printed the loop's stack whenever it stood still, while the test's last steps ran in a loop. Two nodes stood still for over 4 s in `LagRound`,
   which read the retention of 1,024 tables for each of 4,096 streams. After 2 s a node takes itself for paused, and sends its Kafka clients away. The failing run itself left no evidence, so this is the likely cause.
 - **The mend:** `KeptTimes` goes through a feed's tables once. The same probe then saw no stall of a second, at a load of up to 170. No test counts this work. The fixture now prints the node's log when a socket ends.
+
+## Followers that told every bound
+
+`AllLimitsTest` then failed at a7327d8a, when a call got no answer, and once outside CI with an `OutOfMemoryError` on three crowded cores. Followers had begun to tell their leader the bounds of all that they watch (`PieceCuts`).
+With 4,096 streams of 1,024 tables, working those out held a loop for a second, and they were kept up to four times. A follower with over 16,384 now tells none. The largest live heap that was sampled fell from 166 to 148 MB of 256.
+The probe then showed stalls of 0.6 to 0.8 s in adding and removing watchers, so the changed tables are now a bit set. Neither failure was reproduced, so these are the likely causes. The test itself got stricter, with names of 249 characters.

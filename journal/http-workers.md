@@ -38,3 +38,16 @@ coordinator's memory would save a write, but a deposed coordinator could then re
 | --- | --- |
 | Move every stream's checkpoint to the whole feed's position | A cursor's epoch is a sum over its view's shards, so it would be lost, and with it the refusal after a restore. A stream that a resize makes would also start too early. |
 | **A kind of group with one checkpoint** | Chosen. Lag, seek and doctor work on it nearly unchanged. It has no workers, so no fencing. |
+
+## A commit that rides on the next read
+
+`POST /v1/feeds/{feed}/pages` sends a page's commit with the coordinator's `READ`, so a page takes one request and one write. A stream that the worker has lost gives `committed: false` and not `FENCED`:
+the first try may have let that stream go, and a worker that then joined anew would leave its other streams held for a whole session. Half of the simulated workers' commits go this way.
+
+| 60 teams at 15,000 writes a second, three runs in turn | p99, ms | The writes' own p99 | Server cores |
+| --- | --- | --- | --- |
+| 0.6.1, with two requests | 87, 79, 83 | 56, 47, 53 | 9.3 to 9.4 |
+| 282aad5f, with one | 70, 74, 78 | **64, 65, 67** | 8.7 to 9.1 |
+
+I had guessed that this would halve the cost. It did not, and the build's other changes are in these figures too. The target of 25 ms on 4 cores is missed. Writes alone take over 60 ms there, so the nodes are probably saturated
+by 240 workers that ask as fast as they can, and a cheaper page only brings more pages. No profile was taken. A least time between a worker's pages is the next thing to try.

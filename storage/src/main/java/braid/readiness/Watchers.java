@@ -9,8 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -25,7 +24,7 @@ public final class Watchers {
     private final Int2ObjectHashMap<OfTable> byTable = new Int2ObjectHashMap<>();
 
     /** The tables whose watchers have changed since {@link #bounds} was made. */
-    private final SortedSet<Integer> changed = new TreeSet<>();
+    private final BitSet changed = new BitSet();
 
     private long[] bounds = {};
     private long registeredBounds;
@@ -37,7 +36,7 @@ public final class Watchers {
         registeredBounds += partitions.bounds().length;
         forEachTableOf(partitions, table -> {
             byTable.computeIfAbsent(table, OfTable::new).add(watcher);
-            changed.add(table);
+            changed.set(table);
         });
         return () -> remove(watcher);
     }
@@ -49,19 +48,20 @@ public final class Watchers {
 
     /** Returns the rising ids within tables at which some watcher's partitions begin or end. */
     public long[] bounds() {
-        changed.removeIf(
-                table -> Arrays.equals(boundsOf(table), within(table, bounds).toArray()));
         if (changed.isEmpty()) {
             return bounds;
         }
-        long[] next = new long
-                [bounds.length
-                        + changed.stream()
-                                .mapToInt(table -> boundsOf(table).length)
-                                .sum()];
+        int[] tables = changed.stream()
+                .filter(table -> !Arrays.equals(boundsOf(table), within(table, bounds).toArray()))
+                .toArray();
+        changed.clear();
+        if (tables.length == 0) {
+            return bounds;
+        }
+        long[] next = new long[bounds.length + Arrays.stream(tables).map(table -> boundsOf(table).length).sum()];
         int read = 0;
         int written = 0;
-        for (int table : changed) {
+        for (int table : tables) {
             int before = countBelow(PartitionIds.of(table, 0), bounds) - read;
             long[] own = boundsOf(table);
             System.arraycopy(bounds, read, next, written, before);
@@ -71,7 +71,6 @@ public final class Watchers {
         }
         System.arraycopy(bounds, read, next, written, bounds.length - read);
         bounds = Arrays.copyOf(next, written + bounds.length - read);
-        changed.clear();
         return bounds;
     }
 
@@ -103,7 +102,7 @@ public final class Watchers {
                 if (!byTable.get(table).hasOthersAfterRemoval()) {
                     byTable.remove(table);
                 }
-                changed.add(table);
+                changed.set(table);
             });
         }
     }

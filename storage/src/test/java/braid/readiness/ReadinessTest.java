@@ -118,6 +118,21 @@ class ReadinessTest {
     }
 
     @Test
+    void theCountOfBoundsFollowsWatchersThatComeAndGo() {
+        Watchers watchers = new Watchers();
+        watchers.add(PartitionSet.range(3, 10), () -> {});
+        Runnable second = watchers.add(PartitionSet.of(5, 20), () -> {});
+        assertThat(watchers.mostBounds()).isEqualTo(6);
+        assertThat(watchers.bounds()).containsExactly(3, 5, 6, 10, 20, 21);
+
+        second.run();
+        second.run();
+
+        assertThat(watchers.mostBounds()).isEqualTo(2);
+        assertThat(watchers.bounds()).containsExactly(3, 10);
+    }
+
+    @Test
     void aWatcherWakesForItsOwnPartitionsUntilItIsCancelled() {
         Watchers watchers = new Watchers();
         List<String> woken = new ArrayList<>();
