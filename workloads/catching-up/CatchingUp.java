@@ -48,7 +48,7 @@ public final class CatchingUp {
         ClusterPlan plan = ClusterPlan.of(3)
                 .withPort(Integer.getInteger("port", 0))
                 .withSettings(shards == null ? Map.of() : Map.of("cluster.shards", shards))
-                .withJavaOptions(List.of("-Xmx1g"));
+                .withJavaOptions(System.getProperty("jfr") == null ? List.of("-Xmx2g") : List.of("-Xmx2g", "-XX:StartFlightRecording=settings=profile,delay=35s,duration=25s,filename=/tmp/p-%p.jfr"));
         LocalCluster cluster = LocalCluster.up(folder, plan);
         try (BraidClient braid = BraidClient.connect(cluster.servers())) {
             if (!isFilled) {
@@ -59,7 +59,7 @@ public final class CatchingUp {
                 sum(WRITERS, part -> write(cluster, "orders", part, CHANGES / WRITERS, rate / WRITERS));
             }
             startLiveTeam(cluster, Long.getLong("live", 100_000));
-            Thread.sleep(10_000);
+            Thread.sleep(6_000);
             for (String way : System.getProperty("ways", "whole,whole,cold-whole,streams,cold-streams,cold-quiet,http,refill").split(",")) {
                 time(cluster, way);
             }
@@ -73,6 +73,7 @@ public final class CatchingUp {
     }
 
     private static void time(LocalCluster cluster, String way) throws Exception {
+        Files.writeString(Path.of("/tmp/y"), way); String label = way; way = way.substring(way.lastIndexOf('+') + 1);
         if (way.startsWith("cold-")) {
             run("find", cluster.folder().toString(), "-type", "f", "-size", "+1M", "-ignore_readdir_race",
                     "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";").waitFor();
@@ -83,7 +84,7 @@ public final class CatchingUp {
         }
         Thread.sleep(500);
         takeP99();
-        Thread.sleep(2_000);
+        Thread.sleep(1_200);
         double healthy = takeP99();
         double cpu = cpuSeconds(cluster);
         long began = System.nanoTime();
@@ -105,7 +106,7 @@ public final class CatchingUp {
             throw new IllegalStateException(way + " read " + read + " of " + expected);
         }
         System.out.printf("%-12s %5.2f s, %6.2f M%s/s, nodes %4.1f cores; live p99 %5.1f ms, before %5.1f%n",
-                way, seconds, read / seconds / 1e6, way.equals("refill") ? "B" : "", (cpuSeconds(cluster) - cpu) / seconds, takeP99(), healthy);
+                label, seconds, read / seconds / 1e6, way.equals("refill") ? "B" : "", (cpuSeconds(cluster) - cpu) / seconds, takeP99(), healthy);
     }
 
     /** Values are like Tidewell's, and begin with the time at which they were due. */

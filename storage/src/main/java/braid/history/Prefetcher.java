@@ -102,7 +102,7 @@ final class Prefetcher {
                 scan.readAfter = after.completeStamp();
                 scan.readThrough = read.through();
                 pause(scan);
-                if (known != null) {
+                if (known != null && !braid.link.Y.on("nopre")) {
                     loadAhead(scan);
                 }
             } else {
