@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import braid.config.NodeConfig.Balancing;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run. Its seed decides all: the cluster, its sizes, the clients, the faults and the timing of every message. */
 public final class Simulation {
@@ -57,7 +59,8 @@ public final class Simulation {
         this.random = world.random();
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
         this.initAfterMicros = pick(0, 0, 0, 4_000_000);
-        this.cluster = new SimCluster(world, randomPlan(RangeMoves.areIn(seed)), initAfterMicros);
+        this.cluster =
+                new SimCluster(world, randomPlan(RangeMoves.areIn(seed), Balance.scalesIn(seed)), initAfterMicros);
         this.hasRollout = Rollout.isIn(seed);
     }
 
@@ -96,6 +99,9 @@ public final class Simulation {
         ShortLivedTables shortLived = cluster.plan.policy().retentionBytes() == 0 && random.nextInt(3) == 0
                 ? new ShortLivedTables(cluster, log)
                 : null;
+        // Its model knows of no lost history.
+        CompactedTopic compacted =
+                cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
         Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
 
@@ -151,6 +157,10 @@ public final class Simulation {
             scatter(20, stormMicros, shortLived::writeSome);
             scatter(pick(1, 3, 6), stormMicros, shortLived::replaceDrafts);
         }
+        if (compacted != null) {
+            others.add(compacted);
+            scatter(20, stormMicros, compacted::writeSome);
+        }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -204,6 +214,9 @@ public final class Simulation {
         if (shortLived != null) {
             shortLived.verify();
         }
+        if (compacted != null) {
+            compacted.verify();
+        }
         if (copies != null) {
             copies.verify();
         }
@@ -218,6 +231,9 @@ public final class Simulation {
     }
 
     private void checkThatAllHeals(Traffic traffic, Feed changes) {
+        if (cluster.plan.tuning().moves().followLoad()) {
+            Balance.awaitRest(cluster);
+        }
         if (cluster.plan.hasMoves()) {
             await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
             RangeMoves.verify(cluster);
@@ -285,7 +301,7 @@ public final class Simulation {
     }
 
     /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
-    private Plan randomPlan(boolean withMoves) {
+    private Plan randomPlan(boolean withMoves, @Nullable Balancing balancing) {
         Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();
         Policy policy = switch (random.nextInt(6)) {
@@ -306,7 +322,7 @@ public final class Simulation {
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
         if (withMoves) {
             boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
-            tuning = tuning.withMoves(retires ? new Moves(true, STAY_MICROS) : Moves.ON);
+            tuning = tuning.withMoves(new Moves(true, retires ? STAY_MICROS : Moves.ON.endedStayMicros(), balancing));
         }
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
