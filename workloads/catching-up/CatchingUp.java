@@ -48,7 +48,7 @@ public final class CatchingUp {
         ClusterPlan plan = ClusterPlan.of(3)
                 .withPort(Integer.getInteger("port", 0))
                 .withSettings(shards == null ? Map.of() : Map.of("cluster.shards", shards))
-                .withJavaOptions(System.getProperty("jfr") == null ? List.of("-Xmx2g") : List.of("-Xmx2g", "-XX:StartFlightRecording=settings=profile,delay=35s,duration=25s,filename=/tmp/p-%p.jfr"));
+                .withJavaOptions(System.getProperty("jfr") == null ? List.of("-Xmx2g") : List.of("-Xmx2g", "-XX:StartFlightRecording=settings=profile,delay=35s,duration=25s,filename=/tmp/jfr/"));
         LocalCluster cluster = LocalCluster.up(folder, plan);
         try (BraidClient braid = BraidClient.connect(cluster.servers())) {
             if (!isFilled) {
