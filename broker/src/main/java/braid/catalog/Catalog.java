@@ -11,6 +11,7 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Table;
@@ -23,7 +24,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -198,6 +201,12 @@ public interface Catalog {
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
 
+    /** Returns by id the formats of the feeds that have their own. The map never changes. */
+    Map<Integer, KafkaFormat> kafkaFormats();
+
+    /** Returns how many partitions the tables have, with those of dropped tables. */
+    long partitions();
+
     /** Returns a count that rises whenever this copy learns that a feed may have been dropped. Any thread may ask. */
     long drops();
 
@@ -247,6 +256,14 @@ public interface Catalog {
 
     /** Calls back after each change of this copy. */
     void onChange(Runnable listener);
+
+    /** Calls back with the name of each record of a kind that may have been set or removed. */
+    void onChange(Kind<?> kind, Consumer<String> listener);
+
+    /** Calls back with the id of each table or feed that has been made, changed or dropped. */
+    default void onFeedChange(IntConsumer listener) {
+        onChange(Schema.FEED, id -> listener.accept(Integer.parseInt(id)));
+    }
 
     /** Calls back after each change of the {@link #shardMap}. */
     default void onShardsMoved(Runnable listener) {

@@ -1,7 +1,5 @@
 package braid.catalog;
 
-import static java.util.stream.Collectors.toUnmodifiableMap;
-
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -22,7 +20,9 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.Layout;
+import braid.model.Limits;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
@@ -37,11 +37,12 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,13 +61,19 @@ public final class CatalogCopy implements Catalog {
 
     private static final NumbersFile MARK = new NumbersFile("restore-mark", 1);
 
+    /** The kinds that change with each new table or feed. */
+    private static final List<Kind<?>> APPENDED =
+            List.of(Schema.FEED, Schema.LAYOUT, LastIds.KIND, RetentionRules.OF_TABLE, Keeping.KIND);
+
     private final Host host;
     private final int self;
     private final List<String> seeds;
     private final CopyFile file;
     private final boolean keepsNewer;
-    private final List<Runnable> listeners = new ArrayList<>();
-    private final NavigableMap<String, Fact> facts = new TreeMap<>();
+    /** Each is given the keys that have changed. */
+    private final List<Consumer<NavigableSet<String>>> listeners = new ArrayList<>();
+
+    private final Facts facts = new Facts();
 
     // What the data path asks for is kept decoded.
     private final Map<Integer, Member> members = new TreeMap<>();
@@ -79,7 +86,8 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Map<Fact, Layout>> layouts = new HashMap<>();
 
     private final KnownDates dates = new KnownDates();
-    private @Nullable Map<Integer, Feed> tables;
+    private Tables tables = Tables.NONE;
+    private Map<Integer, KafkaFormat> kafkaFormats = Map.of();
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
@@ -96,7 +104,7 @@ public final class CatalogCopy implements Catalog {
     private Supplier<CompletableFuture<Void>> refresher =
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
-    private long bytes;
+
     private volatile long drops;
     private @Nullable RetentionRules rules;
     private @Nullable DroppedTables droppedTables;
@@ -110,11 +118,12 @@ public final class CatalogCopy implements Catalog {
         folderMark = mark == null ? 0 : mark[0];
         keepsNewer = HistoryName.keepsNewer(host.disk());
         seeds = config.founders();
-        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::historyName);
+        file = new CopyFile(host, config.id(), facts::all, this::historyName);
         List<Fact> saved = file.load();
         branch = branchIn(saved);
         historyName = saved.isEmpty() && file.savedCluster() == 0 ? HistoryName.NONE : file.savedName();
         apply(saved);
+        var unusedKeys = facts.takeChanged();
         followName(branch);
         savedHistoryId = historyId();
         if (cluster() != 0 && (cluster() != file.savedCluster() || !historyName.equals(file.savedName()))) {
@@ -280,12 +289,17 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public Map<Integer, Feed> tables() {
-        if (tables == null) {
-            tables = feedsById.values().stream()
-                    .filter(Feed::isTable)
-                    .collect(toUnmodifiableMap(Feed::id, feed -> feed));
-        }
         return tables;
+    }
+
+    @Override
+    public Map<Integer, KafkaFormat> kafkaFormats() {
+        return kafkaFormats;
+    }
+
+    @Override
+    public long partitions() {
+        return tables.partitions() + droppedTables().partitions();
     }
 
     @Override
@@ -327,7 +341,7 @@ public final class CatalogCopy implements Catalog {
 
     /** Returns what was last written under a key. One that never was counts as removed. */
     public Fact factAt(String key) {
-        return facts.getOrDefault(key, new Fact(key, Stamps.NONE, Bytes.EMPTY));
+        return Objects.requireNonNullElse(facts.get(key), new Fact(key, Stamps.NONE, Bytes.EMPTY));
     }
 
     @Override
@@ -340,7 +354,20 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public void onChange(Runnable listener) {
-        listeners.add(listener);
+        listeners.add(keys -> listener.run());
+    }
+
+    @Override
+    public void onChange(Kind<?> kind, Consumer<String> listener) {
+        String prefix = kind.prefix();
+        listeners.add(keys -> {
+            for (String key : keys.tailSet(prefix)) {
+                if (!key.startsWith(prefix)) {
+                    break;
+                }
+                listener.accept(key.substring(prefix.length()));
+            }
+        });
     }
 
     @Override
@@ -442,9 +469,14 @@ public final class CatalogCopy implements Catalog {
         return new Edition(charter.epoch(), branch.number(), version);
     }
 
+    /** Returns how many facts it has, with tombstones. */
+    public int size() {
+        return facts.size();
+    }
+
     /** Returns the size of the keys and values. */
     public long bytes() {
-        return bytes;
+        return facts.bytes();
     }
 
     /**
@@ -458,20 +490,24 @@ public final class CatalogCopy implements Catalog {
         long after = !older.sharesHistoryWith(edition()) || older.version() < purgedThrough()
                 ? Stamps.NONE
                 : older.version();
-        return facts.values().stream()
-                .filter(fact -> fact.stamp() > after || isCharter(fact) || isBranch(fact))
+        if (after == Stamps.NONE) {
+            return facts.all();
+        }
+        return Stream.of(facts.after(after), facts.under(Schema.CHARTER.prefix()), facts.under(Schema.BRANCH.prefix()))
+                .flatMap(List::stream)
+                .distinct()
+                .sorted(Comparator.comparing(Fact::key))
                 .toList();
     }
 
     public List<Fact> tombstonesThrough(long stamp) {
-        return facts.values().stream()
-                .filter(fact -> fact.isRemoved() && fact.stamp() <= stamp)
-                .toList();
+        return facts.tombstonesThrough(stamp);
     }
 
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
         boolean hasCharter = delta.stream().anyMatch(CatalogCopy::isCharter);
+
         Edition offered = hasCharter ? Edition.of(delta) : edition();
         Map<Integer, String> stillHeard = new HashMap<>();
         if (!offered.sharesHistoryWith(edition())) { // Such a delta has every fact.
@@ -501,9 +537,19 @@ public final class CatalogCopy implements Catalog {
             if (purged != Stamps.NONE) {
                 tombstonesThrough(purged).forEach(this::forget);
             }
-            var unused = isHistorySaved() ? file.save() : saveHistory(historyId());
-            tellListeners();
+            NavigableSet<String> changed = facts.takeChanged();
+            if (isHistorySaved() && changed.stream().allMatch(this::mayBeAppended)) {
+                file.append(changed.stream().map(this::factAt).toList());
+            } else {
+                var unused = isHistorySaved() ? file.save() : saveHistory(historyId());
+            }
+            tellListeners(changed);
         }
+    }
+
+    /** An appended fact leaves its earlier value in the file, so nothing is appended that erases a name or a secret. */
+    private boolean mayBeAppended(String key) {
+        return !factAt(key).isRemoved() && APPENDED.stream().anyMatch(kind -> key.startsWith(kind.prefix()));
     }
 
     private CompletableFuture<Void> saveHistory(long id) {
@@ -512,12 +558,12 @@ public final class CatalogCopy implements Catalog {
             if (!isHistorySaved()) {
                 var unused = saveHistory(historyId());
             }
-            tellListeners();
+            tellListeners(Collections.emptyNavigableSet());
         });
     }
 
-    private void tellListeners() {
-        List.copyOf(listeners).forEach(Runnable::run);
+    private void tellListeners(NavigableSet<String> changed) {
+        List.copyOf(listeners).forEach(listener -> listener.accept(changed));
     }
 
     /** Completes once a restart can no longer take this copy back to before the call. */
@@ -537,12 +583,7 @@ public final class CatalogCopy implements Catalog {
     private void apply(List<Fact> news) {
         charter = charterIn(news, charter);
         for (Fact fact : news) {
-            // A value that came in a message shares the whole message's array.
-            Fact old = facts.put(
-                    fact.key(),
-                    new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy())));
-            bytes += fact.value().length()
-                    + (old == null ? fact.key().length() : -old.value().length());
+            facts.put(fact);
             version = Math.max(version, fact.stamp());
         }
         news.forEach(this::index);
@@ -591,14 +632,16 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts)
-                .forEach(Map::clear);
-        tables = null;
+
+        facts.clear();
+        List.of(members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
+        tables = Tables.NONE;
+        kafkaFormats = Map.of();
         rules = null;
         droppedTables = null;
         slow = Set.of();
         recoveries = List.of();
-        bytes = 0;
+
         shardMapIsStale = true;
         countDrop();
     }
@@ -610,7 +653,6 @@ public final class CatalogCopy implements Catalog {
 
     private void forget(Fact fact) {
         facts.remove(fact.key());
-        bytes -= fact.key().length() + fact.value().length();
     }
 
     private long purgedThrough() {
@@ -667,7 +709,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void indexFeed(int id) {
-        tables = null;
+
         Map<Fact, Layout> decoded = Objects.requireNonNullElse(layouts.remove(id), new IdentityHashMap<>());
         Feed old = feedsById.remove(id);
         if (old != null) {
@@ -679,6 +721,15 @@ public final class CatalogCopy implements Catalog {
             Feed feed = definition.feed().withLayouts(layoutsOf(id, decoded));
             feedsById.put(id, feed);
             feedsByName.put(feed.name(), feed);
+        }
+        Feed indexed = feedsById.get(id);
+        KafkaFormat format = indexed == null ? null : indexed.ownFormat();
+        if (!Objects.equals(format, kafkaFormats.get(id))) {
+            kafkaFormats = new HashMap<>(kafkaFormats);
+            kafkaFormats.compute(id, (same, before) -> format);
+        }
+        if (id <= Limits.TABLES) {
+            tables = tables.with(id, feedsById.get(id));
         }
     }
 
@@ -710,7 +761,6 @@ public final class CatalogCopy implements Catalog {
     }
 
     private Stream<Fact> under(String prefix) {
-        return facts.tailMap(prefix).values().stream()
-                .takeWhile(fact -> fact.key().startsWith(prefix));
+        return facts.under(prefix).stream();
     }
 }

@@ -42,9 +42,15 @@ public final class Registers {
 
     /** Returns the registers whose keys start with a prefix, in order of key. */
     public List<Register> under(String prefix) {
-        return byKey.tailMap(prefix).values().stream()
-                .takeWhile(register -> register.key.startsWith(prefix))
-                .toList();
+        List<Register> found = new ArrayList<>();
+        // A stream would first count the whole tail.
+        for (Register register : byKey.tailMap(prefix).values()) {
+            if (!register.key.startsWith(prefix)) {
+                break;
+            }
+            found.add(register);
+        }
+        return found;
     }
 
     /** Returns the cluster version that the log has adopted. It changes at one entry on all replicas, so what they must do alike goes by it. */

@@ -28,6 +28,7 @@ import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
+import braid.shard.ShardProtocol.CutAt;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.JudgeNumber;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +115,7 @@ public final class Shards {
 
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
+    private final LongAdder watchVisits = new LongAdder();
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
@@ -174,12 +177,20 @@ public final class Shards {
                         () -> all().stream()
                                 .mapToInt(shard -> shard.watches().size())
                                 .sum());
+        context.counters().add("watch_visits_total", watchVisits::sum);
         listen(context.dispatcher());
     }
 
     /** Returns how fast changes come to all the shards here. */
     public long writtenBytesPerSecond() {
         return writeRate.bytesPerSecond();
+    }
+
+    /** Returns how many partitions of all the shards here have ever had a change. */
+    public long writtenPartitions() {
+        return byId.values().stream()
+                .mapToLong(shard -> shard.logs().writtenPartitions())
+                .sum();
     }
 
     public Storage storage() {
@@ -353,6 +364,7 @@ public final class Shards {
         });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
+        dispatcher.on(CutAt.class, this::cutAt);
         serve(
                 Close.class,
                 (shard, close) -> shard.close(close.stamp()).thenApply(closed -> {
@@ -416,6 +428,13 @@ public final class Shards {
         }
     }
 
+    private void cutAt(Link link, CutAt request) {
+        Shard shard = byId.get(request.shard());
+        if (shard != null && shard.replica().members().all().contains(link.node())) {
+            shard.watches().cuts.onTold(link.node(), request.bounds());
+        }
+    }
+
     private void openWatch(Link link, OpenWatch request) {
         Shard shard = byId.get(request.shard());
         if (shard == null || !shard.watches().canServe()) {
@@ -433,7 +452,8 @@ public final class Shards {
             link.send(new Ended(request.id(), Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why))));
             return;
         }
-        MergerSubscription watch = new MergerSubscription(shard, context.loop(), historyPace, link, request);
+        MergerSubscription watch =
+                new MergerSubscription(shard, context.loop(), historyPace, watchVisits, link, request);
         outgoingSubscriptions.open(watch);
         watch.start();
     }

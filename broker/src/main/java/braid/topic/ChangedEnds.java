@@ -7,25 +7,30 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.peer.NodeContext;
+import braid.protocol.KafkaChecks.ChangedTables;
 import braid.protocol.KafkaChecks.Ends;
+import braid.protocol.KafkaChecks.FindChangedTables;
 import braid.protocol.KafkaChecks.FindEnds;
+import braid.protocol.KafkaChecks.LastChange;
 import braid.protocol.KafkaChecks.StreamEnd;
 import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.Shards;
+import braid.topic.TopicProtocol.ReadChangedTables;
 import braid.topic.TopicProtocol.ReadEnds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Answers {@link FindEnds} for one shard. It halves the shard's streams, and passes over each half that has no news. */
+/** Answers {@link FindEnds} and {@link FindChangedTables} for one shard. For the first it halves the shard's Kafka partitions, and passes over each half that has no news. */
 final class ChangedEnds {
     private final Shards shards;
     private final SearchPacer steps;
@@ -54,14 +59,40 @@ final class ChangedEnds {
         AtomicLong highestGiven = new AtomicLong(Stamps.NONE);
         context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find, highestGiven));
         SearchPacer steps = new SearchPacer(context.loop(), context.catalog());
-        shards.serve(ReadEnds.class, (shard, read) -> {
-            CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : requireLeadership(shard);
-            return confirmed
-                    .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
-                    .thenComposeAsync(
-                            feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read).count(),
-                            context.loop());
-        });
+        shards.serve(
+                ReadEnds.class,
+                (shard, read) -> confirm(shard, read.exact())
+                        .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
+                        .thenComposeAsync(
+                                feed -> new ChangedEnds(shards, steps, feed, slotsOf(context, read.shard()), read)
+                                        .count(),
+                                context.loop()));
+        context.dispatcher().serve(FindChangedTables.class, (link, find) -> findTables(context, find));
+        shards.serve(
+                ReadChangedTables.class,
+                (shard, read) -> confirm(shard, read.exact())
+                        .thenApplyAsync(leading -> tablesOf(shard, read.after()), context.loop()));
+    }
+
+    private static CompletableFuture<ChangedTables> findTables(NodeContext context, FindChangedTables find) {
+        context.leaders().requireRoom();
+        slotsOf(context, find.shard());
+        int recoveries = context.catalog().recoveries().size();
+        return context.leaders()
+                .call(new ReadChangedTables(find.shard(), find.after(), find.exact()))
+                .thenApply(found -> new ChangedTables(found.changed(), found.stamp(), found.trims(), recoveries));
+    }
+
+    private static ChangedTables tablesOf(Shard shard, long after) {
+        shard.span().requireReaching(Stamps.NONE);
+        List<LastChange> changed = shard.logs().lastStampsAfter(PartitionSet.ALL, after).entrySet().stream()
+                .map(each -> new LastChange(each.getKey(), each.getValue()))
+                .toList();
+        return new ChangedTables(changed, shard.closedStamp(), ExpiryCheck.trimsOf(shard), 0);
+    }
+
+    private static CompletableFuture<?> confirm(Shard shard, boolean exact) {
+        return exact ? shard.close(Stamps.NONE) : requireLeadership(shard);
     }
 
     private static ShardRange slotsOf(NodeContext context, int shard) {
@@ -110,8 +141,30 @@ final class ChangedEnds {
         TableStamps trims = ExpiryCheck.trimsOf(shard);
         long trimmed =
                 feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
-        return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))
-                .thenApply(changed -> new Ends(through, changed, trimmed, 0));
+        return searchAll().thenApply(changed -> new Ends(through, changed, trimmed, 0));
+    }
+
+    /** A pinned table may have gained partitions of which this node has not heard. */
+    private CompletableFuture<List<StreamEnd>> searchAll() {
+        if (!feed.isPinned()) {
+            return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1));
+        }
+        long[] own = feed.tables().get(0).partitionsIn(fromSlot, toSlot).bounds();
+        return own.length == 0
+                ? completedFuture(List.of())
+                : searchInTurn(PartitionIds.partition(own[0]), PartitionIds.partition(own[1] - 1));
+    }
+
+    /** In a first layout, each stream has the one range of its own number. */
+    private PartitionSet partitionsOf(int lowest, int highest) {
+        if (feed.isPinned()) {
+            return PartitionSet.range(PartitionIds.of(feed.id(), lowest), PartitionIds.of(feed.id(), highest + 1));
+        }
+        long from = Math.max(fromSlot, first.starts()[lowest]);
+        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
+        return PartitionSet.union(feed.tables().stream()
+                .map(table -> table.partitionsIn(from, to))
+                .toList());
     }
 
     private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
@@ -122,20 +175,19 @@ final class ChangedEnds {
                         : Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has left this node."));
     }
 
-    /** In a first layout, each stream has the one range of its own number. */
     private CompletableFuture<List<StreamEnd>> search(int lowest, int highest) {
-        long from = Math.max(fromSlot, first.starts()[lowest]);
-        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
-        PartitionSet partitions = PartitionSet.union(feed.tables().stream()
-                .map(table -> table.partitionsIn(from, to))
-                .toList());
+        PartitionSet partitions = partitionsOf(lowest, highest);
         if (!shard.logs().hasChangedAfter(partitions, after)) {
             return completedFuture(List.of());
         }
         if (lowest == highest) {
+            long last = Math.min(
+                    through,
+                    shard.logs().lastStampsAfter(partitions, after).values().stream()
+                            .reduce(after, Math::max));
             return shard.logs()
                     .countThrough(partitions, through)
-                    .thenApply(count -> List.of(new StreamEnd(lowest, count)));
+                    .thenApply(count -> List.of(new StreamEnd(lowest, count, last)));
         }
         int middle = (lowest + highest) >>> 1;
         return searchInTurn(lowest, middle)

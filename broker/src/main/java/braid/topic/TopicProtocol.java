@@ -5,6 +5,7 @@ import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Partitioner;
 import braid.peer.ToShard;
+import braid.protocol.KafkaChecks.ChangedTables;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.Room;
@@ -96,6 +97,9 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     @Tag(842)
     public record ReadEnds(int shard, int feed, long after, boolean exact) implements ToShard<Ends> {}
+
+    @Tag(1734)
+    public record ReadChangedTables(int shard, long after, boolean exact) implements ToShard<ChangedTables> {}
 
     @Tag(873)
     public record ReadDelivered(Deliveries.Recipient recipient) implements Request<Delivered> {}

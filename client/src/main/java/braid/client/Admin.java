@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.Partitioner;
 import braid.model.ShardMap;
 import braid.model.TableRetention;
@@ -40,6 +41,7 @@ import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SetEarliest;
+import braid.protocol.AdminProtocol.SetKafkaFormat;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
@@ -291,6 +293,13 @@ public final class Admin {
     /** Says what Kafka consumers of a table or feed are owed when they start at the earliest offset, and returns the feed. */
     public CompletableFuture<Feed> setEarliest(String feed, Earliest earliest) {
         return once(ticket -> new SetEarliest(ticket, feed, earliest)).thenApply(Created::feed);
+    }
+
+    /** Says how Kafka consumers get the records of a table or feed, and returns the feed. What is null stays as it is. */
+    public CompletableFuture<Feed> setKafkaFormat(
+            String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) {
+        return once(ticket -> new SetKafkaFormat(ticket, feed, compression, headers))
+                .thenApply(Created::feed);
     }
 
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */

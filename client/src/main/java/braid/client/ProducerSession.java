@@ -41,6 +41,10 @@ final class ProducerSession {
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
+
+    /** A change of leader takes so many tries. They wait for no more than the next tick. */
+    private static final int QUICK_RETRIES = 3;
+
     /** After so long a silence a session first asks whether the shard may have forgotten it, or been retired. */
     private static final long IDLE_MICROS = 300_000_000;
     /** The shard keeps the outcome of every batch in flight. */
@@ -53,6 +57,7 @@ final class ProducerSession {
         boolean sent;
         int copies;
         long sentAt;
+        long firstSentAt;
 
         @Nullable
         Ack answer;
@@ -89,9 +94,11 @@ final class ProducerSession {
     private final Loop loop;
     private final Outcomes outcomes;
     private final WriteProgress progress;
+    private final LateProxies lateProxies;
     private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
     private final Runnable wantsToSend;
+    private final Runnable whenOpened;
     private final IntConsumer doubtsShards;
     private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
@@ -127,8 +134,14 @@ final class ProducerSession {
     private long savedAt;
     private long waitingSince;
     private int silentStalls;
+
+    /** How long the last saved batch took from its first copy. While all take long, so long a silence is no sign of a bad proxy. */
+    private long lastWaitMicros;
+
     /** How many proxies have been left since the last progress. */
     private int stalls;
+
+    private int retries;
 
     /** {@code doubtsShards} hears that the writer's shards may be out of date, with the one that has ended if any. */
     ProducerSession(
@@ -137,8 +150,10 @@ final class ProducerSession {
             Route route,
             Outcomes outcomes,
             WriteProgress progress,
+            LateProxies lateProxies,
             OversizeQueue overdrafts,
             Runnable wantsToSend,
+            Runnable whenOpened,
             IntConsumer doubtsShards) {
         this.doubtsShards = doubtsShards;
         this.overdrafts = overdrafts;
@@ -150,7 +165,9 @@ final class ProducerSession {
         this.route = route;
         this.outcomes = outcomes;
         this.progress = progress;
+        this.lateProxies = lateProxies;
         this.wantsToSend = wantsToSend;
+        this.whenOpened = whenOpened;
     }
 
     void add(PendingWrites write) {
@@ -158,6 +175,7 @@ final class ProducerSession {
             route.tryReturn();
             route.avoidLostNode();
             waitingSince = loop.nowMicros();
+            lastWaitMicros = waitingSince - savedAt > STALL_MICROS ? 0 : lastWaitMicros;
             if (waitingSince - savedAt > idleMicros()) {
                 stale = true;
             }
@@ -210,6 +228,13 @@ final class ProducerSession {
     /** Takes over what an earlier session to the same shard had saved. */
     void goOnFrom(LogPoint earlier) {
         reached = earlier.stamp() > reached.stamp() ? earlier : reached;
+    }
+
+    /** Takes over some slots of an ended shard, and with them their part of its pace. */
+    void follow(ProducerSession ended) {
+        ancestry = null;
+        long shared = Math.min(range.to(), ended.range.to()) - Math.max(range.from(), ended.range.from());
+        window.inherit(ended.window, (double) shared / (ended.range.to() - ended.range.from()));
     }
 
     LogPoint reached() {
@@ -324,18 +349,23 @@ final class ProducerSession {
         for (InFlight each : inFlight) {
             if (each.number == ack.number() && each.sent && !each.isSaved()) {
                 each.answer = ack;
+                if (from == link) {
+                    lateProxies.onAnswered(from, each.sentAt);
+                }
             }
         }
         while (!inFlight.isEmpty() && inFlight.peek().answer != null) {
             Ack answer = inFlight.peek().answer;
             if (answer.failure() != null) {
                 onRefused(answer.failure().toException(), answer.point());
+                window.onRefused(answer.failure().code());
                 return;
             }
             InFlight saved = inFlight.remove();
             reached = answer.point();
             onProgress();
-            window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
+            lastWaitMicros = savedAt - saved.firstSentAt;
+            window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
             outcomes.save(saved.writes, answer);
         }
         if (!waiting.isEmpty() || (!inFlight.isEmpty() && !inFlight.getLast().sent)) {
@@ -345,7 +375,35 @@ final class ProducerSession {
 
     void onResend(Link from) {
         if (from == link && !isIdle() && !paused) {
-            startOver(MIN_PAUSE_MICROS);
+            startOver(pauseBeforeRetry(0));
+        }
+    }
+
+    /** Returns the link on which the batches in flight went. */
+    @Nullable
+    Link way() {
+        return link;
+    }
+
+    /** Returns whether a batch that went between two times is unanswered, and none is so large that its upload may take long. */
+    boolean waitsForSmallBatch(long after, long before) {
+        if (inFlight.isEmpty() || inFlight.element().sentAt >= before) {
+            return false;
+        }
+        return inFlight.stream().allMatch(each -> each.changes.length() <= UPLOAD_BYTES)
+                && inFlight.stream()
+                        .anyMatch(each ->
+                                each.sent && each.answer == null && each.sentAt > after && each.sentAt < before);
+    }
+
+    /** Goes on through the next proxy, at the same pace. */
+    void divertFrom(Link late) {
+        if (route.leadsTo(late) && !isGivenTime()) {
+            route.moveOn();
+            if (!paused) {
+                rewind();
+                wantsToSend.run();
+            }
         }
     }
 
@@ -372,7 +430,7 @@ final class ProducerSession {
         if (isUploading(now)) {
             deadlines.onSlowWay(now - inFlight.element().sentAt);
         }
-        if (isIdle() || now - waitingSince <= STALL_MICROS << silentStalls || isGivenTime()) {
+        if (isIdle() || now - waitingSince <= stallMicros() || isGivenTime()) {
             return;
         }
         if (now - waitingSince > PATIENCE_MICROS || !progress.isMadeThrough(route.link())) {
@@ -381,6 +439,11 @@ final class ProducerSession {
             leaveProxy();
             startOver(0);
         }
+    }
+
+    private long stallMicros() {
+        return Math.max(
+                STALL_MICROS << silentStalls, Math.min(2 * lastWaitMicros, STALL_MICROS << MAX_STALL_DOUBLINGS));
     }
 
     /** Returns whether much is still on its way to the proxy. */
@@ -428,7 +491,7 @@ final class ProducerSession {
                     if (asked == attempt) {
                         opening = false;
                         onOpened(answer);
-                        wantsToSend.run();
+                        whenOpened.run();
                     }
                 },
                 refusal -> {
@@ -491,6 +554,7 @@ final class ProducerSession {
         batch.sent = true;
         batch.copies++;
         batch.sentAt = now;
+        batch.firstSentAt = batch.copies == 1 ? now : batch.firstSentAt;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
                 shard,
@@ -526,6 +590,7 @@ final class ProducerSession {
         waitingSince = savedAt;
         silentStalls = 0;
         stalls = 0;
+        retries = 0;
         route.onProgress();
     }
 
@@ -546,7 +611,7 @@ final class ProducerSession {
             if (why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES) {
                 leaveProxy();
             }
-            startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
+            startOver(pauseBeforeRetry(why.retryAfterMillis() * 1000L));
             return;
         }
         if (why.code() == ErrorCode.MOVED
@@ -573,6 +638,12 @@ final class ProducerSession {
         } else {
             abandon(why);
         }
+    }
+
+    private long pauseBeforeRetry(long askedMicros) {
+        return askedMicros <= MIN_PAUSE_MICROS && ++retries <= QUICK_RETRIES
+                ? 0
+                : Math.max(MIN_PAUSE_MICROS, askedMicros);
     }
 
     /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. A named writer gets the same from a new shard. */
@@ -618,11 +689,22 @@ final class ProducerSession {
     }
 
     private void startOver(long pauseMicros) {
-        long current = ++attempt;
-        link = null;
-        opening = false;
+        rewind();
+        long current = attempt;
         paused = true;
         window.onSetback();
+        loop.schedule(pauseMicros, () -> {
+            if (current == attempt) {
+                paused = false;
+                wantsToSend.run();
+            }
+        });
+    }
+
+    private void rewind() {
+        attempt++;
+        link = null;
+        opening = false;
         overdrafts.repay(this);
         for (InFlight each : inFlight) {
             if (!each.isSaved()) {
@@ -630,11 +712,5 @@ final class ProducerSession {
                 each.answer = null;
             }
         }
-        loop.schedule(pauseMicros, () -> {
-            if (current == attempt) {
-                paused = false;
-                wantsToSend.run();
-            }
-        });
     }
 }

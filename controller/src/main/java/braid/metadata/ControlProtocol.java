@@ -85,6 +85,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
      * @param version the newest cluster version that it speaks
      * @param loads those of the open shards that it leads
+     * @param writtenPartitions how many partitions of its replicas have ever had a change
      */
     public record Report(
             int node,
@@ -102,7 +103,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             Losses losses,
             int version,
             NodeUsage usage,
-            List<ShardLoad> loads) {}
+            List<ShardLoad> loads,
+            long writtenPartitions) {}
 
     /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
     @Tag(1640)

@@ -169,6 +169,7 @@ public final class Surveyor {
                         .filter(shard ->
                                 shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
                         .map(shard -> shard.sampler().read(shard.id()))
-                        .toList());
+                        .toList(),
+                shards.writtenPartitions());
     }
 }

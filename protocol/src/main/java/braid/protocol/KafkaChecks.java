@@ -5,6 +5,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Partitioner;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -86,7 +87,23 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     @Tag(841)
     public record Ends(long stamp, List<StreamEnd> changed, long trimmedThrough, int recoveries) implements Message {}
 
-    public record StreamEnd(int stream, long changes) {}
+    /** None of the stream's changes lies above {@code lastStamp}. */
+    public record StreamEnd(int stream, long changes, long lastStamp) {}
+
+    /**
+     * Asks one shard which tables have changed there after a stamp. That costs nothing for the others.
+     *
+     * @param exact see {@link FindEnds}
+     */
+    @Tag(1732)
+    public record FindChangedTables(int shard, long after, boolean exact) implements Request<ChangedTables> {}
+
+    /** The stamps of those tables' last changes, a closed stamp from which to ask next, and the cluster's forced recoveries. */
+    @Tag(1733)
+    public record ChangedTables(List<LastChange> changed, long stamp, TableStamps trims, int recoveries)
+            implements Message {}
+
+    public record LastChange(int table, long stamp) {}
 
     /** Asks on behalf of a writer of the table. */
     @Tag(224)

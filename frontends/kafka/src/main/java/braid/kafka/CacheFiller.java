@@ -182,6 +182,19 @@ final class CacheFiller {
         return wanted >= position() && wanted <= position() + (failure == null ? NEAR_CHANGES : 0);
     }
 
+    /** Returns whether it has handed on all changes up to a position, and waits for the next. */
+    boolean isLiveAt(long end) {
+        return reader != null && failure == null && position == end && queue.isEmpty();
+    }
+
+    boolean isFollowing() {
+        return reader != null && hasRoom() && partition.isNearItsEnd(queuedEnd);
+    }
+
+    void keep() {
+        usedAt = loop.nowMicros();
+    }
+
     boolean isUnused() {
         return usedAt < loop.nowMicros() - Partition.IDLE_MICROS;
     }
@@ -245,8 +258,9 @@ final class CacheFiller {
                     queue.add(batch);
                     queuedBytes += sizeOf(batch);
                     queuedEnd += changesIn(batch);
-                    partition.onEnd(queuedEnd);
                 }
+                partition.onEnd(queuedEnd);
+                partition.onRead(batch.completeStamp());
             }
         } catch (BraidException refusal) {
             fail(refusal);
@@ -286,6 +300,7 @@ final class CacheFiller {
 
     /** Takes about one batch's worth of pages from the queue. */
     private void encode() {
+        encoder.use(partition.format());
         Chunk cached = partition.chunkAfter(position);
         long firstStamp = Stamps.NONE;
         for (long bytes = 0; bytes < CHUNK_BYTES && !queue.isEmpty(); ) {
@@ -336,6 +351,7 @@ final class CacheFiller {
         boolean ownPosition = why.code() == ErrorCode.CURSOR_UNSAFE
                 || (why.code() == ErrorCode.CURSOR_EXPIRED && position < openedFor);
         failure = ownPosition ? new BraidException(ErrorCode.UNAVAILABLE, why.getMessage()) : why;
+        partition.wakeQuiet();
         partition.wake();
     }
 }

@@ -12,7 +12,9 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.protocol.ReadProtocol.Describe;
 import braid.server.FrontendContext.Delivery;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +73,10 @@ final class Claims {
 
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
-        return claim(call, name, offset).thenCompose(claim -> gate.admit(call.broker().loop, claim, offset));
+        return claim(call, name, offset).thenCompose(claim -> {
+            RecordDeletion.requireKept(call.broker(), claim.feed, claim.stream, offset);
+            return gate.admit(call.broker().loop, claim, offset);
+        });
     }
 
     private CompletableFuture<Claim> claim(Call<?> call, TopicPartition name, long offset) {
@@ -102,7 +107,7 @@ final class Claims {
     /** Notes the offsets that a fetch carries, which vouch for the client's commits in an outage. Completes when it may be sent. */
     CompletableFuture<FetchResponseData> onAnswered(Call<?> call, FetchResponseData reply) {
         List<Delivery> reached = new ArrayList<>();
-        List<Chunk> borrowed = new ArrayList<>();
+        List<ByteBuf> borrowed = new ArrayList<>();
         for (var topic : reply.responses()) {
             for (var answer : topic.partitions()) {
                 if (answer.records() instanceof Chunks chunks && chunks.sizeInBytes() > 0) {
@@ -122,11 +127,11 @@ final class Claims {
             return completedFuture(reply);
         }
         // The cache may drop the batches meanwhile. The reply is written as it completes.
-        borrowed.forEach(chunk -> chunk.bytes().retain());
+        borrowed.forEach(ByteBuf::retain);
         CompletableFuture<FetchResponseData> witnessed = new CompletableFuture<>();
         var unused = call.broker().context.tellWitnesses(call.client(), reached).whenComplete((heard, failure) -> {
             witnessed.complete(reply);
-            borrowed.forEach(chunk -> chunk.bytes().release());
+            borrowed.forEach(ByteBuf::release);
         });
         return witnessed;
     }
@@ -238,13 +243,19 @@ final class Claims {
         if (known != null && known.feed.identity() == feed.identity() && has(call, known, offset)) {
             return completedFuture(offset);
         }
-        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenApply(end -> {
+        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenCompose(end -> {
             committed.put(name, new Claim(feed, name.partition(), end));
             String fault = Numbering.of(end).faultOf(offset, end.changes());
-            if (!fault.isEmpty()) {
-                throw new BraidException(ErrorCode.CURSOR_FOREIGN, fault);
+            if (fault.isEmpty()) {
+                return completedFuture(offset);
             }
-            return offset;
+            // A recovered shard answers before every node has heard of its recovery.
+            return call.caller()
+                    .client
+                    .call(new Describe(feed.name()))
+                    .thenCompose(current -> current.recoveries() > end.recoveries()
+                            ? requireExists(call, feed, name, offset, null)
+                            : Futures.refused(ErrorCode.CURSOR_FOREIGN, fault));
         });
     }
 }

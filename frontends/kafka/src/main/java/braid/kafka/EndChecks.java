@@ -6,11 +6,17 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.ShardMap;
 import braid.model.Stamps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Confirms where a partition ends, from the {@link ShardEnds} of each of its shards. It sends nothing of its own. */
 final class EndChecks {
+    private static final long PAGE_PATIENCE_MICROS = 20_000;
+
+    private record AwaitedStamp(long stamp, CompletableFuture<Boolean> read) {}
+
+    private final List<AwaitedStamp> awaitedStamps = new ArrayList<>(0);
     private final Partition partition;
     private List<ShardEnds> shards = List.of();
 
@@ -35,7 +41,7 @@ final class EndChecks {
     /** Returns whether the shards' counts include what was acknowledged before a moment. */
     boolean covers(long micros, boolean exact) {
         for (ShardEnds shard : shards()) {
-            if (!shard.covers(micros, exact)) {
+            if (!shard.questions.covers(micros, exact)) {
                 return false;
             }
         }
@@ -44,8 +50,9 @@ final class EndChecks {
 
     /** Sees to it that each shard has been asked since a moment. Completes once all have answered or refused. */
     CompletableFuture<Void> askSince(long micros, boolean exact) {
-        List<CompletableFuture<Void>> questions =
-                shards().stream().map(shard -> shard.askSince(micros, exact)).toList();
+        List<CompletableFuture<Void>> questions = shards().stream()
+                .map(shard -> shard.questions.askSince(micros, exact))
+                .toList();
         if (!questions.equals(awaited)) {
             awaited = questions;
             allEnded = CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new))
@@ -62,7 +69,10 @@ final class EndChecks {
 
     /** The sum of the counts is not enough for that: a shard that is behind can still put records before those of another. */
     private CompletableFuture<Void> settle(long micros) {
-        long asOf = shards().stream().mapToLong(ShardEnds::confirmedAsOf).min().orElse(Long.MAX_VALUE);
+        long asOf = shards().stream()
+                .mapToLong(shard -> shard.questions.confirmedAsOf())
+                .min()
+                .orElse(Long.MAX_VALUE);
         if (asOf < micros) {
             return CompletableFuture.completedFuture(null);
         }
@@ -70,12 +80,42 @@ final class EndChecks {
                 .mapToLong(shard -> shard.lastStampOf(partition.stream))
                 .max()
                 .orElse(Stamps.NONE);
+        return hasEndThrough(stamp).thenAccept(has -> settledAsOf = has ? Math.max(settledAsOf, asOf) : settledAsOf);
+    }
+
+    /** A live subscription is about to pass the stamp unasked. Otherwise the shards that are behind must close it. */
+    private CompletableFuture<Boolean> hasEndThrough(long stamp) {
+        if (partition.hasReadThrough(stamp) || shards().stream().allMatch(shard -> shard.hasCountedThrough(stamp))) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (!partition.isFollowed()) {
+            return countThrough(stamp);
+        }
+        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        awaitedStamps.add(new AwaitedStamp(stamp, read));
+        return Futures.within(partition.cache.loop, PAGE_PATIENCE_MICROS, read, false)
+                .thenCompose(has -> {
+                    read.complete(has);
+                    awaitedStamps.removeIf(each -> each.read.isDone());
+                    return has ? read : countThrough(stamp);
+                });
+    }
+
+    private CompletableFuture<Boolean> countThrough(long stamp) {
         return Futures.all(shards().stream()
                         .filter(shard -> !shard.hasCountedThrough(stamp))
                         .map(shard -> shard.askThrough(stamp).thenApply(ended -> shard.hasCountedThrough(stamp)))
                         .toList())
-                .thenAccept(
-                        counted -> settledAsOf = counted.contains(false) ? settledAsOf : Math.max(settledAsOf, asOf));
+                .thenApply(counted -> !counted.contains(false));
+    }
+
+    /** Hears that a subscription has come further. A fetch may be going through the fillers, so those who wait are told later. */
+    void onRead() {
+        for (AwaitedStamp each : awaitedStamps) {
+            if (partition.hasReadThrough(each.stamp)) {
+                var unused = each.read.completeAsync(() -> true, partition.cache.loop);
+            }
+        }
     }
 
     /** Notes that a fetch has records which wait for the answers. If those are of no use, the refusal makes its consumer claim anew. */
@@ -95,7 +135,7 @@ final class EndChecks {
 
     /** Returns whether a question has been unanswered for so long. */
     boolean isOverdue(long micros) {
-        return shards().stream().anyMatch(shard -> shard.isOverdue(micros));
+        return shards().stream().anyMatch(shard -> shard.questions.isOverdue(micros));
     }
 
     boolean hasOneShard() {
@@ -115,15 +155,13 @@ final class EndChecks {
                 .sum());
     }
 
-    private List<ShardEnds> shards() {
+    List<ShardEnds> shards() {
         ShardMap present = partition.cache.broker.context.shardMap();
         if (!present.equals(map)) {
             map = present;
             shards = partition.cache.shardsOf(partition, present);
             Feed feed = partition.feed;
-            hasEndedShards = feed.partitionsOf(partition.stream, feed.layouts().get(0), present)
-                            .size()
-                    > shards.size();
+            hasEndedShards = feed.partitionsOfKafka(partition.stream, present).size() > shards.size();
             onCounted();
         }
         return shards;

@@ -40,9 +40,16 @@ final class LogStart {
         if (!isKnown()) {
             return FetchPosition.UNKNOWN;
         }
-        return position < partition.end()
-                ? partition.numbering.offsetAfter(position)
-                : partition.numbering.offsetAt(position);
+        return Math.max(
+                partition.cache.broker.context.deletedBelow(partition.feed, partition.stream),
+                position < partition.end()
+                        ? partition.numbering.offsetAfter(position)
+                        : partition.numbering.offsetAt(position));
+    }
+
+    /** Returns whether no lookup is under way, and no trim calls for one. */
+    boolean isAtRest() {
+        return lookup.isDone() && !isDue(false);
     }
 
     /**
@@ -53,10 +60,7 @@ final class LogStart {
      */
     CompletableFuture<Void> refresh(boolean exactly) {
         long now = partition.cache.loop.nowMicros();
-        if (now >= dueAt
-                && position < partition.end()
-                && lookup.isDone()
-                && (exactly || partition.endChecks.trimMark() != trimMark)) {
+        if (lookup.isDone() && isDue(exactly)) {
             long askedAtMark = partition.endChecks.trimMark();
             CompletableFuture<Void> ended = new CompletableFuture<>();
             lookup = ended;
@@ -76,6 +80,12 @@ final class LogStart {
                     refusal -> ended.complete(null));
         }
         return lookup;
+    }
+
+    private boolean isDue(boolean exactly) {
+        return partition.cache.loop.nowMicros() >= dueAt
+                && position < partition.end()
+                && (exactly || partition.endChecks.trimMark() != trimMark);
     }
 
     /** Returns whether the number of trimmed changes is enough. It is not if one shard may keep a change from before another's trim. */

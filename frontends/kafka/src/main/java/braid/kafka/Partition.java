@@ -4,6 +4,8 @@ import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
@@ -37,7 +39,9 @@ final class Partition {
     private final List<CacheFiller> fillers = new ArrayList<>();
     private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
+    private final Set<AskedPartition> quiet = new LinkedHashSet<>();
     private long end;
+    private long readThrough = Stamps.NONE;
     private @Nullable CompletableFuture<Void> nextRecords;
 
     Partition(BatchCache cache, Claim claim) {
@@ -58,6 +62,10 @@ final class Partition {
         return numbering.positionOf(offset) <= end;
     }
 
+    KafkaFormat format() {
+        return cache.broker.context.formatOf(feed);
+    }
+
     boolean isCompacted() {
         return cache.broker.context.isCompacted(feed) && numbering.gaps().isEmpty();
     }
@@ -67,7 +75,27 @@ final class Partition {
     }
 
     void onEnd(long position) {
-        end = Math.max(end, position);
+        if (position > end) {
+            end = position;
+            wakeQuiet();
+        }
+    }
+
+    /** Hears from a filler that the end lies beyond every change up to a stamp. */
+    void onRead(long stamp) {
+        if (stamp > readThrough) {
+            readThrough = stamp;
+            endChecks.onRead();
+        }
+    }
+
+    boolean hasReadThrough(long stamp) {
+        return readThrough >= stamp;
+    }
+
+    /** Returns whether a filler is about to receive the latest changes. */
+    boolean isFollowed() {
+        return fillers.stream().anyMatch(CacheFiller::isFollowing);
     }
 
     /** The refusal makes each consumer claim anew, and so have its offset checked. */
@@ -87,16 +115,41 @@ final class Partition {
         });
     }
 
-    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, long position) {
+    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, AskedPartition asked, long position) {
         waiting.add(fetch);
-        FetchPosition place = places.computeIfAbsent(consumer, absent -> new FetchPosition(this));
-        place.onAsked(position);
+        FetchPosition place = asked.takePassedOver();
+        if (place != null && place.isIn(this)) {
+            places.put(consumer, place);
+            place.onTakenUp(position, consumer.fetchSession, asked.isVouchedFor());
+        } else {
+            place = places.computeIfAbsent(consumer, absent -> new FetchPosition(this));
+            place.onAsked(position);
+        }
         return place;
     }
 
     void onAnswered(Fetch fetch, KafkaConnection consumer, FetchPosition place) {
         waiting.remove(fetch);
         places.put(consumer, place);
+    }
+
+    /** Returns whether a consumer at a position has everything, and the next record will reach this node unasked. */
+    boolean isLiveAt(long position) {
+        return position == end && logStart.isAtRest() && fillers.stream().anyMatch(filler -> filler.isLiveAt(position));
+    }
+
+    void addQuiet(AskedPartition asked) {
+        quiet.add(asked);
+    }
+
+    void removeQuiet(AskedPartition asked) {
+        quiet.remove(asked);
+    }
+
+    void wakeQuiet() {
+        if (!quiet.isEmpty()) {
+            List.copyOf(quiet).forEach(AskedPartition::wake);
+        }
     }
 
     boolean waitsForATurn() {
@@ -146,7 +199,7 @@ final class Partition {
                 if (filler == null || !filler.fill(position, into, encodes)) {
                     return;
                 }
-            } else if (into.offer(next)) {
+            } else if (into.offer(next, cache)) {
                 position = next.end();
             } else {
                 return;
@@ -174,12 +227,16 @@ final class Partition {
 
     void forget(CacheFiller filler) {
         fillers.remove(filler);
+        wakeQuiet();
         nextRecords = fillers.isEmpty() ? null : nextRecords;
         cache.forget(fillers.size() == 1 ? fillers.get(0) : filler);
         cache.forget(filler);
     }
 
     void rank(List<BatchCache.Ranked> into) {
+        if (chunks.isEmpty()) {
+            return;
+        }
         long[] consumers = places.values().stream()
                 .mapToLong(FetchPosition::position)
                 .sorted()
@@ -197,6 +254,9 @@ final class Partition {
 
     /** Returns whether anything is left. */
     boolean sweep() {
+        if (!quiet.isEmpty()) {
+            sweepQuiet();
+        }
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
@@ -206,6 +266,19 @@ final class Partition {
                 .forEach(CacheFiller::close);
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
+    }
+
+    private void sweepQuiet() {
+        long start = logStart.offset();
+        if (!logStart.isAtRest() || !quiet.stream().allMatch(asked -> asked.mayStayQuiet(start))) {
+            wakeQuiet();
+            return;
+        }
+        for (CacheFiller filler : fillers) {
+            if (filler.isLiveAt(end)) {
+                filler.keep();
+            }
+        }
     }
 
     private @Nullable CacheFiller fillerFor(long position) {
