@@ -52,8 +52,10 @@ A survivor's doubtful tail is kept only if it is of the term in which the shard 
 No move is planned during a forced recovery, nor after a loss of the catalog until every node has said which shard numbers it has used.
 
 Kafka offsets skip the lost changes, and only the ended shard knows how many they were. A shard that was recovered empty was retired ten minutes later, since nothing was left in it. Its lost changes
-then counted as trimmed, among other shards' kept ones, whose offsets shifted or were refused (`RetiredLossTest`). A shard that was recovered since its move now stays until retention has passed its end
-in every shard. Keeping the gap in the catalog instead would take a count for each partition, since a feed that is made later has offsets too. The price is an empty shard, and its successors, for the longest retention.
+then counted as trimmed, among other shards' kept ones, whose offsets shifted or were refused (`RetiredLossTest`). The first fix kept only shards that were recovered since their move. The first random runs with a loss and a retirement then found that *any* empty shard is evidence:
+a cursor's epoch is a sum over its shards, so once one of them was retired, a cursor from disks that had been rolled back without a word was accepted. So there is one rule. A shard stays until retention has passed
+its end in every shard. Keeping the evidence in the catalog instead would take each retired shard's terms, and a count for each partition, since a feed that is made later has offsets too.
+The price is that one table with a long retention keeps all ended shards for that long. It nearly did before, since a shard goes only after its predecessors, and merges join the lines.
 
 ## What the rest does with ended shards
 
@@ -92,13 +94,11 @@ In runs with moves and trims, `CopiedSource`'s last reader now starts at the lat
 
 ## What remains
 
-- Nothing moves by load. The cluster evens out the number of shards, and merges only on an order.
+- [Balancing by load](balancing.md) came later.
 - A merger opens all its subscriptions anew at each end, and from the earliest each ended shard asks all its successors. Nothing above a few dozen ended shards was run.
 - Groups and Kafka's intakes spread over no more leaders than there are founding shards.
 - If the catalog and one giver of a merge are recovered singly, and that giver takes writes before another returns, the move waits for an operator.
 - A recovery of the catalog can turn up successors that are stuck too, and must then be run again.
 - Once its predecessors are retired, a successor cannot tell which streams had the changes that it inherited. If old layouts are then dropped, an idle stream's reader
   can be told of removed changes in vain. Nothing is skipped. Seed 1510028 of 2f8519b1, with `-Dbraid.moves=true`, fails on this, and the check was left as it is.
-- No random run has both a loss and a retired shard, since a run has a disaster only if nothing is trimmed.
-- The checks excuse a gap if the shard has ended by the end of the run, and not only if it had when it lost the write. With no gap excused after a restore,
-  seeds 3000 to 3149 of a9128433 passed with moves. That stricter form is not in the code.
+- [Losses with retired shards](losses-and-retired-shards.md) has what the random runs found once they had both.

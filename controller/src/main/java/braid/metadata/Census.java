@@ -5,6 +5,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.metadata.ControlProtocol.Losses;
 import braid.metadata.ControlProtocol.Report;
+import braid.protocol.AdminProtocol.NodeWork;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import braid.shard.LostTables;
@@ -116,6 +117,16 @@ public final class Census {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    public @Nullable NodeWork workOf(int node) {
+        Report report = reports.get(node);
+        return report == null
+                ? null
+                : new NodeWork(
+                        report.usage().cpuPercent(),
+                        report.usage().writtenBytes(),
+                        report.usage().sentBytes());
     }
 
     public Losses lossesOf(int node) {

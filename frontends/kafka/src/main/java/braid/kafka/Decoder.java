@@ -15,6 +15,8 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
@@ -32,15 +34,18 @@ import org.jspecify.annotations.Nullable;
 final class Decoder {
     /** A record batch as {@code count} changes in {@link ChangeFormat}. */
     record Decoded(RecordBatch batch, int count, Bytes changes) {
-        boolean lacksAKey() {
+        /** Returns the places in the batch of the records that have no key. */
+        List<Integer> keyless() {
+            List<Integer> places = new ArrayList<>();
             ChangeFormat change = new ChangeFormat();
-            for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
+            ByteReader in = changes.reader();
+            for (int place = 0; place < count; place++) {
                 change.read(in);
                 if (!change.hasKey()) {
-                    return true;
+                    places.add(place);
                 }
             }
-            return false;
+            return places;
         }
     }
 

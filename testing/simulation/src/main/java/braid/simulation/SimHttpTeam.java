@@ -141,7 +141,7 @@ final class SimHttpTeam {
         /** {@code onPage} gives the cursors that this request has committed, which its page must honour too. */
         private void read(String route, String body, Function<JsonNode, List<Cursor>> onPage) {
             Map<Integer, Cursor> committedBefore = new HashMap<>(committed);
-            String request = "%sgroup=http-team&wait=2s&limit=%d%s"
+            String request = "%sgroup=http-team&wait=2s&limit=%s%s"
                     .formatted(
                             route,
                             cluster.pick(List.of(20, 1000)),
@@ -183,7 +183,7 @@ final class SimHttpTeam {
             int joinsThen = joins;
             // The reader of the whole feed keeps nothing by which it could show a rollback.
             BooleanSupplier isGone = () -> whole || !workers.contains(this) || joins != joinsThen;
-            losses.onProcessed(write, cursor.position(), isGone);
+            losses.onProcessed(write, cursor.position(), isGone, this);
         }
 
         private void commit(JsonNode page) {
@@ -225,6 +225,7 @@ final class SimHttpTeam {
 
         /** A fenced worker joins anew. One that is refused otherwise stops, and must have a reason. */
         private boolean isRefused(JsonNode answer) {
+            losses.onAnswered(this);
             ErrorCode error = SimHttp.errorIn(answer);
             if (error == ErrorCode.CURSOR_UNSAFE) {
                 losses.onTold();
