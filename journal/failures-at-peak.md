@@ -8,25 +8,25 @@
 Twelve nodes of two cores each and 1,200,000 writes a second, on a quiet host of 32 cores, with [run.py](../experiments/fault-waits/run.py). The nodes drained a backlog at
 about 2,000,000 a second, which may be the generator's limit. Each figure is one run's longest wait in ms. A healthy second had 60 to 150.
 
-| Fault | Before (d1605634) | First mends (15998630) | With held bursts (ba0a37f9), one fault a run |
-| --- | --- | --- | --- |
-| A leader is paused | 705 | **1,004** | **868** |
-| A leader is killed; it returns | 578; 383 | 471; 250 | |
-| A proxy is paused | 285 | 133 | |
-| A follower is paused | 295 | 109 | |
-| A zone is cut off; it returns | 999; 537 | 922; 465 | 930; 416 |
-| A leader has 100 Mbit/s | 3,670 | 2,458 | 958 |
-| A proxy has 50 Mbit/s | 4,260 | 1,745 | 1,212 |
-| A leader is delayed by 100 ms | 3,047 | 1,769 | **3,408** |
-| A leader writes 5 MiB/s | 905 | 387 | |
-| A leader stutters | 307 | 287 | |
-| All pause for 0.3 s; for 1 s | 934; 2,015 | 950; 1,663 | |
-| All get a fifth of their time for 6 s | 12,648 | 10,879 | |
+| Fault | Before (d1605634) | First mends (15998630) | With held bursts (ba0a37f9), one fault a run | Final (80ccd8df) |
+| --- | --- | --- | --- | --- |
+| A leader is paused | 705 | **1,004** | **868** | **737** |
+| A leader is killed; it returns | 578; 383 | 471; 250 | | 434; 258 |
+| A proxy is paused | 285 | 133 | | 136 |
+| A follower is paused | 295 | 109 | | 129 |
+| A zone is cut off; it returns | 999; 537 | 922; 465 | 930; 416 | 721; **4,456** |
+| A leader has 100 Mbit/s | 3,670 | 2,458 | 958 | 918 |
+| A proxy has 50 Mbit/s | 4,260 | 1,745 | 1,212 | 461 |
+| A leader is delayed by 100 ms | 3,047 | 1,769 | **3,408** | 553 |
+| A leader writes 5 MiB/s | 905 | 387 | | 399 |
+| A leader stutters | 307 | 287 | | 248 |
+| All pause for 0.3 s; for 1 s | 934; 2,015 | 950; 1,663 | | 754; 1,925 |
+| All get a fifth of their time for 6 s | 12,648 | 10,879 | | 10,158 |
 
-The last two rows had 19 and 25 elections, and the first column's nodes were paused one by one. `brief`, on 48 nodes at 15998630, had a p99 of 39 ms and a longest wait of 590 ms. It was not run before the mends.
+The last two rows had 19, 25 and 6 elections, and the first column's nodes were paused one by one. `brief`, on 48 nodes at 15998630, had a p99 of 39 ms and a longest wait of 590 ms. It was not run before the mends.
 
-**The later mends, and release 0.6.1, were not timed there**, since the host was taken. The mends answer the worst rows, but only the simulation and three local nodes on a loaded machine have run them.
-There a delayed leader cost 938 ms. So 0.5 s is not shown for a leader that is paused, narrow or delayed, nor for a narrow proxy.
+**The zone's return is a regression, and was not traced.** It had 416 to 537 ms in the three earlier runs. In the final one a node was marked as slow, and saved writes fell to 363,000 in one second.
+My guess is a needless jam while the returning nodes caught up and took their shards back. The 0.5 s is missed for a leader that is paused, narrow or delayed. Release 0.6.1 was not timed, since the host was taken.
 
 ## Where the time goes
 
