@@ -6,10 +6,10 @@ import braid.model.Piece;
 import braid.model.RunIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -52,13 +52,18 @@ public final class Watchers {
             return bounds;
         }
         int[] tables = changed.stream()
-                .filter(table -> !Arrays.equals(boundsOf(table), within(table, bounds).toArray()))
+                .filter(table ->
+                        !Arrays.equals(boundsOf(table), within(table, bounds).toArray()))
                 .toArray();
         changed.clear();
         if (tables.length == 0) {
             return bounds;
         }
-        long[] next = new long[bounds.length + Arrays.stream(tables).map(table -> boundsOf(table).length).sum()];
+        long[] next = new long
+                [bounds.length
+                        + Arrays.stream(tables)
+                                .map(table -> boundsOf(table).length)
+                                .sum()];
         int read = 0;
         int written = 0;
         for (int table : tables) {
