@@ -31,3 +31,8 @@ Debezium's cases were the longest path, at 987 s with one that timed out, and ta
 `AllLimitsTest` then failed at a7327d8a, when a call got no answer, and once outside CI with an `OutOfMemoryError` on three crowded cores. Followers had begun to tell their leader the bounds of all that they watch (`PieceCuts`).
 With 4,096 streams of 1,024 tables, working those out held a loop for a second, and they were kept up to four times. A follower with over 16,384 now tells none. The largest live heap that was sampled fell from 166 to 148 MB of 256.
 The probe then showed stalls of 0.6 to 0.8 s in adding and removing watchers, so the changed tables are now a bit set. Neither failure was reproduced, so these are the likely causes. The test itself got stricter, with names of 249 characters.
+
+## A source that only seemed to fail
+
+`SourceTablesTest` failed at a7327d8a, when `source add` exited with 1. A first copy of large rows ends its connection on purpose, to fetch one row at a time, and for that moment the source called itself failing.
+The command only had to look then. Such a planned connection is no longer a failure, and the test checks the log for it.

@@ -11,6 +11,7 @@ import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.SourceState;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -136,6 +137,7 @@ final class SourceTablesTest extends SourceFixture {
                 insert into orders select n, 'placed', %s from generate_series(1, 12) n""".formatted(text(3)));
         add().succeeded();
         awaitEqual("orders");
+        assertThat(Files.readString(cluster.log(0))).contains("one at a time").doesNotContain("An I/O error");
         sql("update orders set status = 'paid' where id = 1; delete from orders where id > 2");
         sql("insert into stock values (3)");
         awaitEqual("orders");

@@ -73,6 +73,8 @@ public final class Capture {
             while (true) {
                 try {
                     runSession(output, checkpoints);
+                } catch (FetchSizes.Shrunk planned) {
+                    LOG.info("The source {} connects again, to copy a table's large rows one at a time", source.name());
                 } catch (SQLException e) {
                     noteFailure(e);
                 }

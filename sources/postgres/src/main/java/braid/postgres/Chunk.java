@@ -48,8 +48,8 @@ record Chunk(List<Row> rows, boolean last) {
             }
             return chunk;
         } catch (SQLException e) {
-            if (e.getCause() instanceof MessageLimit.LongAnswer) {
-                sizes.onLargeRows(request.table);
+            if (e.getCause() instanceof MessageLimit.LongAnswer && sizes.onLargeRows(request.table)) {
+                throw new FetchSizes.Shrunk(e);
             }
             throw e;
         }
