@@ -27,6 +27,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its stages, its limit, and what gives way first |
 | [the-tail](the-tail.md) | The collector, background threads, and what else made the slowest 1% |
 | [balancing](balancing.md) | Splitting, merging and moving shards by load |
+| [failures-at-peak](failures-at-peak.md) | The longest wait when a node fails under a high load |
 | [many-teams](many-teams.md) | Thousands of tables and groups, and partitions that fill a heap |
 | [stage-trace](stage-trace.md) | A trace of stages that no message carries |
 | [measured-tick](measured-tick.md) | A tick that follows each node |
@@ -154,6 +155,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-consumer-protocol](kafka-consumer-protocol.md) | The new group protocol, and topic ids |
 | [kafka-quiet-partitions](kafka-quiet-partitions.md) | Fetch sessions |
 | [kafka-compression](kafka-compression.md) | Compressing a batch once for all consumers |
+| [kafka-independent-test](kafka-independent-test.md) | An independent test of topics, sessions and the new group protocol |
 | [kafka-wait](kafka-wait.md) | Where a Kafka client's wait goes |
 | [kafka-cache](kafka-cache.md) | One run of encoded batches for each partition |
 | [kafka-gaps](kafka-gaps.md) | Refused offsets, full disks, the search by time, and uneven trims |
@@ -229,5 +231,6 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [names](names.md) | Former names of classes |
 | [second-fixes-after-060](second-fixes-after-060.md) | The second session of fixes after 0.6.0 |
 | [third-fixes-after-060](third-fixes-after-060.md) | The third session of fixes after 0.6.0 |
+| [balancing-peaks-kafka-upgrades](balancing-peaks-kafka-upgrades.md) | The wait again, balancing, peaks, Kafka's programs and upgrades: figures, regressions and what is open |
 | [wait-moves-snapshots](wait-moves-snapshots.md) | The wait, moves, snapshots and the capture: figures, regressions and what is open |
 | [work-set-aside](work-set-aside.md) | The work after 0.6.0 that was set aside |
