@@ -17,7 +17,18 @@ This is the account of one stretch of work, from d1605634. Each design has its o
 | A table of over 2.7 million partitions on nodes of 256 MB | Refused, even if sparse | Taken, and could end the nodes | Idle partitions still cost heap. |
 | A stop; a start after it | 0.25 s longer; up to 5 s of warming up | | The price of a rolling upgrade |
 
-FIGURES
+## Figures
+
+Tidewell's p50 / p99 in ms, with server cores in brackets. Every delivery was right. The targets of 8 and 15 ms are missed. [The third table](where-the-time-goes.md#the-third-table) has the stages.
+
+| | 0.6.1 | Now | With `cluster.moves=true` |
+| --- | --- | --- | --- |
+| 3 nodes, the one quiet round of three, shortly before the final code | 16.1 / 26.8 (3.3) | 11.0 / 20.7 (4.6) | 6.8 / 13.5 (5.8) |
+| 48 nodes, the same | 23.4 / 36.9 (7.3) | 17.5 / 30.7 and 17.9 / 31.0 (10.8) | 15.4 / 31.9 and 13.9 / 53.2 (12.1) |
+| 3 nodes, p99 of three runs in turn at ac13fb25, on a busy host | 688, 71, 31 | 283, **104**, **32** | 50, 57, 22 |
+| 48 nodes, the same | 1,589, 1,442, 152 | 930, 1,212, **705** | |
+
+In the last two rows the host withheld 3 to 14 cores, so they compare nothing. **No three quiet pairs exist for this code.**
 
 Other figures, of which no target but the first is met:
 
@@ -59,5 +70,6 @@ The last submission had failed CI once, in `AllLimitsTest`. [Three causes](flaky
 That test still has a live heap of about 150 MB of 256, and is the likeliest to fail again. `FreeingRoomTest` and `PeakFaultsTest` failed once at 1e3e0f37. They passed after the next change to jammed links, and were not traced apart from it.
 `PeakFaultsTest` has 480 ms against a limit of 500.
 
-These changed checks have had no second reader: `TeamLosses` and `SimHttpReader`, which are looser; the consumer protocol's case in `RecoveryTest`; `BatchIntervalTest`; `DefinitionsTest`'s limit; and the narrow relay's limit, which fell from 3 s to 1 s after 0.5 s had failed.
+These changed checks have had no second reader: the consumer protocol's case in `RecoveryTest`; `BatchIntervalTest`; `DefinitionsTest`'s limit; and the narrow relay's limit, which fell from 3 s to 1 s after 0.5 s had failed.
+A second reader found `TeamLosses` eased, so it is back as it was: a seed like 1490337 fails it, for a case that the limits now list. `SimHttpReader` accepts a time that has passed though no node's clock showed it.
 `AllLimitsTest` and `LongestListingsTest` were eased for a first rule about heaps, and then restored. `HiddenFeedsTest` and a case of MirrorMaker were weakened, and a second reader restored them.

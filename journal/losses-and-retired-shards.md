@@ -59,3 +59,5 @@ All of these had moves forced on. That is far from the 15,000 clean seeds which 
 | a12f60b7, with balancing | 400, from 84000000 | 2 |
 | 3b78b127, with all the fixes above | 600, from 85000000 | 0 |
 | The same, patched so that each run has a loss and retires shards | 80, and 40 shortly before it | 0 |
+
+The change of `TeamLosses` was taken back, since a second reader found it less strict. Seed 1490337 therefore stays open.

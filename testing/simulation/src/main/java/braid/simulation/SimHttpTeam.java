@@ -183,7 +183,7 @@ final class SimHttpTeam {
             int joinsThen = joins;
             // The reader of the whole feed keeps nothing by which it could show a rollback.
             BooleanSupplier isGone = () -> whole || !workers.contains(this) || joins != joinsThen;
-            losses.onProcessed(write, cursor.position(), isGone, this);
+            losses.onProcessed(write, cursor.position(), isGone);
         }
 
         private void commit(JsonNode page) {
@@ -225,7 +225,6 @@ final class SimHttpTeam {
 
         /** A fenced worker joins anew. One that is refused otherwise stops, and must have a reason. */
         private boolean isRefused(JsonNode answer) {
-            losses.onAnswered(this);
             ErrorCode error = SimHttp.errorIn(answer);
             if (error == ErrorCode.CURSOR_UNSAFE) {
                 losses.onTold();

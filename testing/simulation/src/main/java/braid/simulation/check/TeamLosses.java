@@ -5,11 +5,9 @@ import static braid.simulation.check.Promises.require;
 import braid.model.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a team which has processed a lost change is told, and before it processes a newer one of that partition. That holds also
@@ -17,11 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TeamLosses {
     /** {@code isGone} says whether the worker has since died, left or been fenced. */
-    private record Processed(
-            Write write,
-            Position position,
-            BooleanSupplier isGone,
-            @Nullable Object worker) {
+    private record Processed(Write write, Position position, BooleanSupplier isGone) {
         boolean isLost() {
             return !position.equals(write.position);
         }
@@ -30,10 +24,6 @@ public final class TeamLosses {
     private final ClientHistory history;
     private final int groupShard;
     private final List<Processed> beforeTold = new ArrayList<>();
-
-    /** By HTTP worker, how many changes the team had processed at its first answer after a rollback. */
-    private final Map<Object, Integer> firstHeardAt = new HashMap<>();
-
     private boolean told;
 
     public TeamLosses(ClientHistory history, int groupShard) {
@@ -42,20 +32,8 @@ public final class TeamLosses {
     }
 
     public void onProcessed(Write write, Position position, BooleanSupplier isGone) {
-        onProcessed(write, position, isGone, null);
-    }
-
-    /** The same for an HTTP worker, of which the cluster hears only with its requests. */
-    public void onProcessed(Write write, Position position, BooleanSupplier isGone, @Nullable Object worker) {
         if (!told) {
-            beforeTold.add(new Processed(write, position, isGone, worker));
-        }
-    }
-
-    /** An HTTP worker has got an answer. */
-    public void onAnswered(Object worker) {
-        if (wasRolledBack()) {
-            firstHeardAt.putIfAbsent(worker, beforeTold.size());
+            beforeTold.add(new Processed(write, position, isGone));
         }
     }
 
@@ -84,31 +62,20 @@ public final class TeamLosses {
 
     void verify(String team) {
         Loss loss = history.loss();
-        Map<Long, Map<@Nullable Object, Write>> lostByPartition = new HashMap<>();
-        for (int i = 0; i < beforeTold.size(); i++) {
-            Processed each = beforeTold.get(i);
-            Map<@Nullable Object, Write> lostByWorker =
-                    lostByPartition.computeIfAbsent(each.write.partition, first -> new LinkedHashMap<>());
-            for (var lost : lostByWorker.entrySet()) {
-                require(
-                        loss == null
-                                || !loss.isSentAfterLossOf(lost.getValue(), each.write)
-                                || (wasUnheard(lost.getKey(), i) && lost.getKey() != each.worker),
-                        "A team processed a newer change on top of a lost one",
-                        team,
-                        lost.getValue(),
-                        each.write);
-            }
+        Map<Long, Write> lostByPartition = new HashMap<>();
+        for (Processed each : beforeTold) {
+            Write lost = lostByPartition.get(each.write.partition);
+            require(
+                    loss == null || lost == null || !loss.isSentAfterLossOf(lost, each.write),
+                    "A team processed a newer change on top of a lost one",
+                    team,
+                    String.valueOf(lost),
+                    each.write);
             if (needsANotice(each)) {
-                lostByWorker.put(each.worker, each.write);
+                lostByPartition.put(each.write.partition, each.write);
             }
         }
         require(!isOwedANotice(), "A team was never told that changes which it processed are lost", team);
-    }
-
-    /** After a rollback only that worker has any trace of what was lost. */
-    private boolean wasUnheard(@Nullable Object worker, int processed) {
-        return wasRolledBack() && worker != null && firstHeardAt.getOrDefault(worker, Integer.MAX_VALUE) > processed;
     }
 
     private boolean needsANotice(Processed each) {
