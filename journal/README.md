@@ -203,6 +203,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | --- | --- |
 | [quick-tests](quick-tests.md) | One queue for all tests |
 | [audit](audit.md) | The independent check of the promises, on real processes |
+| [independent-record](independent-record.md) | A record of requests under faults, with balancing and upgrades |
 | [auditing-losses](auditing-losses.md) | How the audit judges recoveries, restores and one-way cuts under load |
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
 | [baseline](baseline.md) | The baseline that speed is compared against |
