@@ -86,8 +86,10 @@ public final class RoundMeter {
     }
 
     public void onReport(int node, Load load) {
-        reports.put(node, new Report(load, host.loop().nowMicros()));
-        if (fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), (double) load.tickMicros())) {
+        Report before = reports.put(node, new Report(load, host.loop().nowMicros()));
+        // Nodes with shards in several branches can follow each other in a ring, where a report would go round for ever.
+        boolean isNews = before == null || load.tickMicros() > before.load.tickMicros();
+        if (isNews && fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), (double) load.tickMicros())) {
             beat.hurry();
         }
     }
