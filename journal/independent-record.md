@@ -1,7 +1,7 @@
 # An independent record of 0.7.0 under faults
 
 An independent test recorded what clients of the library, HTTP and Kafka (Java and librdkafka) sent and got on real nodes, each in its
-own network namespace, and checked the record. No run had a skip, a repeat, a reordering, an unannounced loss or a hang. Eight of the
+own network namespace, and checked the record. No run had a skip, a repeat, a reordering, an unannounced loss or a hang. Nine of the
 18 runs have a broken verdict of their own, and each is traced below. The machine had a load of 50 to 150, and a run had 3 or 5 shared cores.
 
 ## The promises, and their checks
