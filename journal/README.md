@@ -229,6 +229,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [fixes-after-060](fixes-after-060.md) | The bug fixes after 0.6.0 |
 | [last-fixes-after-060](last-fixes-after-060.md) | The last session of fixes after 0.6.0, and the checks of the final code |
 | [last-wrong-answers](last-wrong-answers.md) | Damage against a torn write, a change's stream, MirrorMaker after retention, and what is left |
+| [mechanisms](mechanisms.md) | The thresholds and rare cases that the manual leaves out |
+| [earlier-figures](earlier-figures.md) | The figures of earlier releases that the manual had |
 | [names](names.md) | Former names of classes |
 | [second-fixes-after-060](second-fixes-after-060.md) | The second session of fixes after 0.6.0 |
 | [third-fixes-after-060](third-fixes-after-060.md) | The third session of fixes after 0.6.0 |

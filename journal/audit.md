@@ -92,7 +92,7 @@ The causes of these were not established. Seed 301's longest wait also came befo
 Each run below was made once, at commit `eb0b32b`. All six kept every promise that they test. A wait runs from a write's
 acknowledgement until the slowest follower, on any frontend, has the change.
 
-The first four had 16 cores of a 32-core virtual machine, and all the [faults](../docs/promises.md#faults). The other two ran [on separate machines](#on-separate-machines):
+The first four had 16 cores of a 32-core virtual machine, and all the [faults](../docs/promises.md). The other two ran [on separate machines](#on-separate-machines):
 48 virtual servers of one core in three zones, and the audit on one of eight cores, all AMD EPYC.
 
 | `audit/run` | Writes | More in floods | Longest wait when healthy | Through faults | Verdict |
@@ -193,7 +193,7 @@ Counts of each reader, every 3 s, in seed 2494:
 | An emptied node was ready after 44 and 50 s. | About the retention, so the copy may end only when what it lacks has expired. Not proven. |
 
 The whole audit then ran once, at commit `8e704f9c` with seed 2501, and upgraded from `8cb17c9`. **All 13 scenarios passed.**
-[Promises](../docs/promises.md#results) has the figures. `cuts` took 1,017 ms of its 3,000, and `recovery` read nothing once idle, so neither earlier
+[Promises](../docs/promises.md) has the figures. `cuts` took 1,017 ms of its 3,000, and `recovery` read nothing once idle, so neither earlier
 failure came again. One run does not show that they cannot. The thinnest margin was 2,159 ms, in `slow`.
 
 It took 15 minutes with two scenarios at a time, where 12 were planned. `slow` and `heavy` spend most of their four minutes waiting for the cluster to be ready:

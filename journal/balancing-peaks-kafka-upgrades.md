@@ -27,8 +27,10 @@ Tidewell's p50 / p99 in ms, with server cores in brackets. Every delivery was ri
 | 48 nodes, the same | 23.4 / 36.9 (7.3) | 17.5 / 30.7 and 17.9 / 31.0 (10.8) | 15.4 / 31.9 and 13.9 / 53.2 (12.1) |
 | 3 nodes, p99 of three runs in turn at ac13fb25, on a busy host | 688, 71, 31 | 283, **104**, **32** | 50, 57, 22 |
 | 48 nodes, the same | 1,589, 1,442, 152 | 930, 1,212, **705** | |
+| 3 nodes, p99 of three runs in turn at 3d9e7d02, on a busy host | 27, 217, 49 | **63**, 116, **70** | 21, 56, 21 |
+| 48 nodes, the same | 37, 594, 143 | **8,782**, **1,991**, **243** | |
 
-In the last two rows the host withheld 3 to 14 cores, so they compare nothing. **No three quiet pairs exist for this code.**
+In the last four rows the host withheld many cores, so they compare little. In the later series `vcpu_wait_s` was 1, 602 and 312 for 0.6.1, and 733, 940 and 329 for this code, whose runs had a third workload. **No three quiet pairs exist for this code.**
 
 Other figures, of which no target but the first is met:
 

@@ -4,7 +4,7 @@
 its own fixed number of nodes. So three proxies carried all writes of up to 48 nodes: at 1.5 million a second they were 85 to 95% busy beside a median of 46%.
 And 288 shards on 36 nodes made three stops, though twelve leaders need one. A client could not name its zone, and nothing could leave a slow node.
 
-**The rule** (`Router`, `ProxyTree`, `ProxyCount`) is in [the manual](../docs/architecture.md#routing).
+**The rule** (`Router`, `ProxyTree`, `ProxyCount`) is in [the manual](../docs/architecture.md).
 
 ## Options
 

@@ -104,9 +104,9 @@ The [tick](../docs/architecture.md#few-messages) trades wait for cores. Here bot
 The single runs had a noisy host. On a quiet one, `97f0480` had 10 / 18 ms on 4.5 + 5.1 cores with a tick of 5 ms, and
 15 / 24 ms on 2.9 + 3.9 with 10 ms.
 
-![Wait against load](../docs/wait-against-load.png)
+![Wait against load](wait-against-load.png)
 
-[Security](../docs/security.md#cost) has the cost of TLS, and [Monitoring](../docs/monitoring.md#what-watching-costs) that of the page and the metrics.
+[Security](../docs/security.md) has the cost of TLS, and [Monitoring](../docs/monitoring.md) that of the page and the metrics.
 
 ## Other work
 

@@ -85,4 +85,4 @@ allowance had shrunk to 0.10. The mean is 1.6%, and one run of the three is abov
 
 If more margin is needed, the page's question to each leader, once a second, is the next thing to make rarer.
 
-The costs in [Monitoring](../docs/monitoring.md#what-watching-costs) were measured at `bfeeff8`.
+The costs in [Monitoring](../docs/monitoring.md) were measured at `bfeeff8`.

@@ -14,7 +14,7 @@ time would not do, since one clock that leaps stalls the stamps.
 **Why only a bound.** Take two runs. In one, A sends a write and dies, and B then writes the key. In the other, A lives and B is an unrelated client. Until
 A's silence has lasted some time, every node has seen the same messages in both, and in the second A's write must be saved. So some write that is held
 up for less than that time is saved in the first run too. Only a shared number would tell the runs apart. The bounds are in
-[Late writes](../../docs/failures.md#late-writes).
+[Late writes](../../docs/architecture.md#late-writes).
 
 **Cost.** About 10 bytes in each batch and each answer, in protocol 5. One more round trip for a session's first batch after a change of leader, and for a batch that
 waits over 0.5 s on its way. After a writer has failed some writes, its next ones to that shard wait up to 0.5 s.
