@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * nowhere to record that beforehand, so the new leader does it.
  */
 final class CatalogRecovery {
-    /** Puts the restated facts above any that a copy out of reach may have, however wrong a clock was. */
-    static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
-
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -108,7 +105,7 @@ final class CatalogRecovery {
         if (!unrecorded && !catalog.edition().isAfter(Edition.of(Editor.factsIn(own)))) {
             return succession.lacks(term) ? editor.edit(recordEra) : completedFuture(null);
         }
-        return editor.restate(catalog.version() + STAMP_LEAP, draft -> {
+        return editor.restate(catalog.version() + Succession.STAMP_LEAP, draft -> {
             registers.forEach(register -> draft.set(register.key(), Bytes.EMPTY));
             catalog.factsAfter(Edition.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
             Ids.restate(draft, catalog);

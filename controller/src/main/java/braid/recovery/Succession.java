@@ -8,6 +8,7 @@ import braid.catalog.Schema.Forced;
 import braid.model.Stamps;
 import braid.raft.Eras;
 import braid.replication.ReplicaStatus;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
 public record Succession(List<Step> steps) {
+    /** Puts a recovered catalog's facts above any that a copy out of reach may have, however wrong a clock was. */
+    static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
+
     /** By shard. */
     static final Kind<Succession> KIND = new Kind<>("succession/", Succession.class);
 
@@ -154,7 +158,7 @@ public record Succession(List<Step> steps) {
         long dated = stamp;
         for (int i = steps.size() - 1; i >= 0; i--) {
             Basis basis = steps.get(i).basis;
-            if (basis != null && dated <= basis.version + CatalogRecovery.STAMP_LEAP + Stamps.ofMillis(1000)) {
+            if (basis != null && dated <= basis.version + STAMP_LEAP + Stamps.ofMillis(1000)) {
                 dated = Math.min(dated, basis.version);
             }
         }
