@@ -36,7 +36,7 @@ public final class NextRelease implements Vocabulary.Protocol {
     @Since(NEXT)
     public record Uses(long entries, long messages) implements Message {}
 
-    static Bytes toLog(Shard shard, Bytes block) {
+    public static Bytes toLog(Shard shard, Bytes block) {
         return shard.registers().version() < NEXT || block.length() == 0
                 ? block
                 : Records.encode(Command.class, new Command.Checked(block.checksum(), block));

@@ -11,7 +11,7 @@ import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
 import braid.peer.NodeContext;
-import braid.shard.LossJudge;
+import braid.shard.loss.LossJudge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import braid.catalog.Catalog.Recovery;
 import braid.link.Futures;
 import braid.model.Cursor;
 import braid.peer.NodeContext;
-import braid.shard.LossJudge;
+import braid.shard.loss.LossJudge;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import braid.catalog.RecoveredRanges;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.SlotShards;
-import braid.shard.LossJudge;
+import braid.shard.loss.LossJudge;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

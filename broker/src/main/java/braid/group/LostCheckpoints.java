@@ -15,7 +15,7 @@ import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.Numbering;
-import braid.shard.LossJudge;
+import braid.shard.loss.LossJudge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

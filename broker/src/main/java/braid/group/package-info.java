@@ -6,7 +6,7 @@
  * {@code Coordinator} hears its workers through {@code Sessions} and {@code Reports}, changes the {@code GroupRecord}
  * through its {@code GroupRegister}, and answers with {@code Replies}.
  *
- * <p>May use: protocol, catalog, fanout, peer, replication, shard.
+ * <p>May use: protocol, catalog, fanout, peer, replication, shard, shard.loss, shard.subscription, shard.write.
  */
 @NullMarked
 package braid.group;

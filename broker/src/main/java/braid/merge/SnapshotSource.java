@@ -17,7 +17,7 @@ import braid.model.Position;
 import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
-import braid.shard.MoveProtocol.ReadCursorEpoch;
+import braid.shard.move.MoveProtocol.ReadCursorEpoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

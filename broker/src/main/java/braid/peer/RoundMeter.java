@@ -87,7 +87,8 @@ public final class RoundMeter {
 
     public void onReport(int node, Load load) {
         Report before = reports.put(node, new Report(load, host.loop().nowMicros()));
-        // Nodes with shards in several branches can follow each other in a ring, where a report would go round for ever.
+        // Nodes with shards in several branches can follow each other in a ring, where a report would go round for
+        // ever.
         boolean isNews = before == null || load.tickMicros() > before.load.tickMicros();
         if (isNews && fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), (double) load.tickMicros())) {
             beat.hurry();

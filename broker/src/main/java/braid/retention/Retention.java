@@ -25,7 +25,7 @@ import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
-import braid.shard.TrimNotes;
+import braid.shard.subscription.TrimNotes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

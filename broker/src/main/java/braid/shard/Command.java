@@ -7,6 +7,8 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.TableStamps;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.session.ProducerMarks;
+import braid.shard.session.WriterRoom;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -67,7 +69,7 @@ public sealed interface Command {
     /** Takes up the partitions of ended shards, with their {@link braid.history.EndPositions} and registers. Only the first counts. */
     @Tag(20)
     record Begin(Bytes endPositions, List<Registers.Put> puts) implements Command {
-        List<Position> ends() {
+        public List<Position> ends() {
             return EndPositions.decode(endPositions, PartitionSet.ALL);
         }
     }
@@ -122,19 +124,19 @@ public sealed interface Command {
             }
         };
 
-        Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) {
+        public Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) {
             this(batches, receipts, pieces, roomKib, null, WriterRoom.NO_LIMIT);
         }
 
-        Block withMarks(ProducerMarks added) {
+        public Block withMarks(ProducerMarks added) {
             return new Block(batches, receipts, pieces, roomKib, added, mostSessions);
         }
 
-        Block withRoom(int kib) {
+        public Block withRoom(int kib) {
             return new Block(batches, receipts, pieces, kib, marks, mostSessions);
         }
 
-        Block withMostSessions(int most) {
+        public Block withMostSessions(int most) {
             return new Block(batches, receipts, pieces, roomKib, marks, most);
         }
     }

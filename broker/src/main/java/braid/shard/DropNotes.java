@@ -11,6 +11,7 @@ import braid.model.PartitionSet;
 import braid.peer.Leaders;
 import braid.shard.ShardProtocol.NoteDrops;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.move.Inheritance;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class DropNotes implements Inheritance.Part {
 
     private record Note(Edition edition, PartitionSet tables) {}
 
-    DropNotes() {}
+    public DropNotes() {}
 
     @Override
     public boolean joins(String key) {
@@ -68,12 +69,12 @@ public final class DropNotes implements Inheritance.Part {
     }
 
     /** Returns the dropped tables, or none if the copy of the catalog knows as much. */
-    static PartitionSet aheadOf(Catalog catalog, Shard shard) {
+    public static PartitionSet aheadOf(Catalog catalog, Shard shard) {
         Note note = noteIn(shard);
         return !note.tables.isEmpty() && note.edition.isAfter(catalog.edition()) ? note.tables : PartitionSet.NONE;
     }
 
-    static BraidException refusal(int table) {
+    public static BraidException refusal(int table) {
         return new BraidException(
                 ErrorCode.UNAVAILABLE, "Table " + table + " was dropped, and this node has yet to hear what followed.");
     }

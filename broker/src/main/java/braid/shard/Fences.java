@@ -44,7 +44,7 @@ public final class Fences {
     }
 
     /** Returns how far a stream's merger may go. */
-    static long limit(Registers registers, Fencing fencing) {
+    public static long limit(Registers registers, Fencing fencing) {
         return DroppedFeeds.in(registers).contains(fencing.feed())
                 ? Stamps.NONE
                 : limit(registers.under(prefix(fencing.feed(), fencing.stream())), fencing.settled());
@@ -112,7 +112,7 @@ public final class Fences {
     }
 
     /** Returns the keys of the fences of the streams whose homes lie in some slots. */
-    static List<String> bequest(Registers registers, long from, long to, Catalog catalog) {
+    public static List<String> bequest(Registers registers, long from, long to, Catalog catalog) {
         return registers.under(PREFIX).stream()
                 .map(Registers.Register::key)
                 .filter(key -> {
@@ -128,7 +128,7 @@ public final class Fences {
     }
 
     /** Returns the puts that make such fences stand at the very beginning of a successor. */
-    static List<Registers.Put> inherit(List<String> keys) {
+    public static List<Registers.Put> inherit(List<String> keys) {
         return keys.stream()
                 .map(key -> new Registers.Put(key, Registers.Put.ANY, MERGED))
                 .toList();

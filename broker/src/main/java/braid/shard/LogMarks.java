@@ -7,6 +7,8 @@ import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.raft.TermStart;
 import braid.shard.StepFunction.Step;
+import braid.shard.subscription.TableStarts;
+import braid.shard.time.ChangeGaps;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ public final class LogMarks {
     private static final int STARTS_KEPT = 256;
 
     /** The state in a checkpoint. */
-    record Saved(
+    public record Saved(
             List<Step> epochs,
             List<Step> starts,
             long coldStartAfter,
@@ -52,7 +54,7 @@ public final class LogMarks {
     }
 
     /** For each stamp, the id of the term in which it was closed. */
-    final StepFunction epochs;
+    public final StepFunction epochs;
 
     /** For each stamp, where a reader begins that starts at the earliest change then. */
     private final StepFunction starts;
@@ -67,7 +69,7 @@ public final class LogMarks {
     private @Nullable Lapse lapse;
     private @Nullable Dates dates;
 
-    LogMarks(@Nullable Saved saved) {
+    public LogMarks(@Nullable Saved saved) {
         epochs = new StepFunction(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
         starts = new StepFunction(saved == null ? List.of() : saved.starts);
         tableStarts = new TableStarts(saved == null ? List.of() : saved.tableStarts);
@@ -133,8 +135,7 @@ public final class LogMarks {
     }
 
     /** Returns the dates that the log has, or null if it has no {@link Command.Redate}. */
-    @Nullable
-    Dates dates() {
+    public @Nullable Dates dates() {
         return dates;
     }
 

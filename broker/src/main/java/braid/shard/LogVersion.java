@@ -5,6 +5,7 @@ import static braid.catalog.AdoptedVersion.KIND;
 import braid.catalog.AdoptedVersion;
 import braid.link.Versions;
 import braid.shard.Registers.Register;
+import braid.shard.move.Inheritance;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.List;
 public final class LogVersion implements Inheritance.Part {
     static final String PREFIX = KIND.prefix();
 
-    LogVersion() {}
+    public LogVersion() {}
 
     public static Registers.Put adopting(int version) {
         return new Registers.Put(

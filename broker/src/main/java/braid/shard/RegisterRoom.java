@@ -2,6 +2,7 @@ package braid.shard;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.shard.session.WriterMarks;
 import braid.wire.Bytes;
 import java.util.EnumMap;
 import java.util.Map;

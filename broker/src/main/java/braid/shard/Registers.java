@@ -32,7 +32,7 @@ public final class Registers {
     private final RegisterRoom room = new RegisterRoom();
     private int version = Versions.FIRST;
 
-    Registers(List<Register> saved) {
+    public Registers(List<Register> saved) {
         saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
     }
 
@@ -59,14 +59,12 @@ public final class Registers {
     }
 
     /** Returns why puts cannot be applied within their quotas, or null if they can. */
-    @Nullable
-    BraidException refusalOf(List<Put> puts) {
+    public @Nullable BraidException refusalOf(List<Put> puts) {
         return refusalOf(new Command.Update(puts, RegisterRoom.Limit.QUOTA));
     }
 
     /** Returns why an update cannot be applied, or null if it can. */
-    @Nullable
-    BraidException refusalOf(Command.Update update) {
+    public @Nullable BraidException refusalOf(Command.Update update) {
         RegisterRoom growth = new RegisterRoom();
         for (Put put : update.puts()) {
             Register now = byKey.get(put.key);
@@ -79,7 +77,7 @@ public final class Registers {
     }
 
     /** Applies puts, and returns what changed. */
-    List<Register> apply(long stamp, List<Put> puts) {
+    public List<Register> apply(long stamp, List<Put> puts) {
         List<Register> changed = new ArrayList<>();
         for (Put put : puts) {
             if (put.expected == Put.KEEP_FIRST && byKey.containsKey(put.key)) {
@@ -105,7 +103,7 @@ public final class Registers {
         }
     }
 
-    int ofProducers() {
+    public int ofProducers() {
         return room.ofProducers();
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's part of the heap for what grows with the number of its changes, and not with their bytes. It has that much for
  * each of: the index of its open window, that of the last durable one, and its writers' receipts.
  */
-final class ReplicaRoom {
+public final class ReplicaRoom {
 
     private final Shards shards;
     private final PartitionLogs logs;
@@ -20,7 +20,7 @@ final class ReplicaRoom {
     }
 
     /** Returns the room on this node, which its blocks impose on all replicas while it leads. */
-    int kib() {
+    public int kib() {
         long bytes = HeapShare.REPLICAS.of(shards.context.host())
                 / 3
                 / Math.max(1, shards.all().size());

@@ -5,6 +5,9 @@ import braid.model.RunIndex;
 import braid.partition.PartitionLogs;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
+import braid.shard.session.ProducerStates;
+import braid.shard.session.Receipts;
+import braid.shard.write.BlockEncoder;
 import braid.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,9 +18,9 @@ import java.util.List;
  * Applies a block on any replica, from its index alone: the partition logs number its runs, and the sessions get their
  * receipts. An instance serves one entry.
  */
-final class Sequencer {
+public final class Sequencer {
     /** Gives changes their sequence numbers, as {@link PartitionLogs#append} does. */
-    interface Logs {
+    public interface Logs {
         Piece append(long stamp, Piece unnumbered);
     }
 
@@ -26,7 +29,7 @@ final class Sequencer {
     /** Where each batch's sequence numbers begin. */
     private int[] starts = new int[0];
 
-    void apply(long stamp, Block block, ProducerStates sessions, Logs logs) {
+    public void apply(long stamp, Block block, ProducerStates sessions, Logs logs) {
         apply(stamp, block, logs, (i, head, kept, count) -> {
             sessions.makeRoomFor(head.session, block.mostSessions(), stamp);
             sessions.save(head.session, head.number, head.acknowledged, stamp, head.checksum, count)
@@ -35,7 +38,7 @@ final class Sequencer {
     }
 
     /** Applies batches from which no leader has dropped the repeats. They stay raw, so their window comes out as it did. */
-    void apply(long stamp, List<Batch> batches, ProducerStates sessions, Logs logs) {
+    public void apply(long stamp, List<Batch> batches, ProducerStates sessions, Logs logs) {
         List<Batch> fresh = new ArrayList<>();
         List<Receipts> receipts = new ArrayList<>();
         for (Batch batch : batches) {
@@ -101,12 +104,12 @@ final class Sequencer {
     }
 
     /** Returns how many batches the entry had. */
-    int batches() {
+    public int batches() {
         return Math.max(0, starts.length - 1);
     }
 
     /** Returns the sequence numbers of a batch of the block, by its place there. */
-    long[] sequencesOf(int batch) {
+    public long[] sequencesOf(int batch) {
         return Arrays.copyOfRange(sequences, starts[batch], starts[batch + 1]);
     }
 

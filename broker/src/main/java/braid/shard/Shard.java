@@ -31,6 +31,18 @@ import braid.shard.Command.Trim;
 import braid.shard.Command.Update;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.Raise;
+import braid.shard.loss.EraStart;
+import braid.shard.loss.LoggedEras;
+import braid.shard.loss.RecoveryNote;
+import braid.shard.move.ShardSpan;
+import braid.shard.session.ProducerStates;
+import braid.shard.session.WriterRoom;
+import braid.shard.subscription.MergerSubscriptions;
+import braid.shard.time.DateNote;
+import braid.shard.time.StampClock;
+import braid.shard.write.LeaderStopwatch;
+import braid.shard.write.Proposer;
+import braid.shard.write.WriteSampler;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import braid.wire.Records;
@@ -46,13 +58,13 @@ public final class Shard implements StateMachine {
     /** What an entry counts toward its window beyond its payload, so that empty ones do not pile up either. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-    /** The {@link WriteGate} bounds a node's backlog. These bound that of a shard that is stuck, or has many light writers. */
+    /** The {@link braid.shard.write.WriteGate} bounds a node's backlog. These bound that of a shard that is stuck, or has many light writers. */
     private static final long LEAST_BACKLOG_BYTES = 4 << 20;
 
     private static final int BACKLOG_PART_OF_HEAP = 128;
 
     /** The state in a checkpoint. */
-    record Saved(
+    public record Saved(
             Bytes logs,
             ProducerStates.Saved sessions,
             List<Registers.Register> registers,
@@ -183,7 +195,7 @@ public final class Shard implements StateMachine {
         return all;
     }
 
-    static @Nullable Command commandOf(Entry entry) {
+    public static @Nullable Command commandOf(Entry entry) {
         try {
             return entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
         } catch (MalformedException unknown) {
@@ -202,7 +214,7 @@ public final class Shard implements StateMachine {
                 : hasChanges(command);
     }
 
-    static boolean hasChanges(@Nullable Command command) {
+    public static boolean hasChanges(@Nullable Command command) {
         return command instanceof Block || command instanceof Append;
     }
 
@@ -245,7 +257,7 @@ public final class Shard implements StateMachine {
     }
 
     /** Does the same at or above a stamp. */
-    CompletableFuture<Long> submitFrom(long stamp, Command command) {
+    public CompletableFuture<Long> submitFrom(long stamp, Command command) {
         if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
@@ -339,7 +351,7 @@ public final class Shard implements StateMachine {
         writeCheck = check;
     }
 
-    void checkWrite(Batch batch) {
+    public void checkWrite(Batch batch) {
         writeCheck.accept(batch);
     }
 
@@ -378,7 +390,7 @@ public final class Shard implements StateMachine {
         return checkpointedStamp;
     }
 
-    ReplicaRoom room() {
+    public ReplicaRoom room() {
         return room;
     }
 
@@ -387,11 +399,11 @@ public final class Shard implements StateMachine {
         return shards.writerRoom.hasRoomForProducers();
     }
 
-    WriterRoom writerRoom() {
+    public WriterRoom writerRoom() {
         return shards.writerRoom;
     }
 
-    LoggedEras eras() {
+    public LoggedEras eras() {
         return eras;
     }
 
@@ -409,15 +421,15 @@ public final class Shard implements StateMachine {
     }
 
     /** Returns whether this node has heard of a shift that the shard has yet to apply. */
-    boolean lacksAShift() {
+    public boolean lacksAShift() {
         return context.catalog().dates().leadMillis() > dates().leadMillis();
     }
 
-    ProducerStates sessions() {
+    public ProducerStates sessions() {
         return sessions;
     }
 
-    MergerSubscriptions watches() {
+    public MergerSubscriptions watches() {
         return watches;
     }
 
@@ -572,7 +584,7 @@ public final class Shard implements StateMachine {
         tellOfLeadership();
     }
 
-    BraidException awaitingRecord() {
+    public BraidException awaitingRecord() {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "Shard %d was restored or recovered, and serves once the catalog has a record of that. For a restore, that takes a leader in every shard: see 'braid cluster status'."

@@ -40,6 +40,23 @@ import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.RegistersRead;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.ShardProtocol.UpdateRegisters;
+import braid.shard.loss.Anchor;
+import braid.shard.loss.LossJudge;
+import braid.shard.loss.RecoveredSpans;
+import braid.shard.loss.SoleCopies;
+import braid.shard.session.WriterNames;
+import braid.shard.session.WriterRoom;
+import braid.shard.subscription.HistoryPace;
+import braid.shard.subscription.HistoryRate;
+import braid.shard.subscription.MergerSubscription;
+import braid.shard.time.ClockSurvey;
+import braid.shard.time.ShardDates;
+import braid.shard.time.ShiftTeller;
+import braid.shard.write.BatchValidator;
+import braid.shard.write.DiskSpace;
+import braid.shard.write.LeaderRounds;
+import braid.shard.write.PartitionHeap;
+import braid.shard.write.WriteRate;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import java.io.IOException;
@@ -105,10 +122,10 @@ public final class Shards {
         CompletableFuture<Void> fetch(Shard shard, Bytes logsState, int fromNode);
     }
 
-    final NodeContext context;
+    public final NodeContext context;
     final Storage storage;
     final Fetcher fetcher;
-    final LeaderRounds leading;
+    public final LeaderRounds leading;
     final WriteRate writeRate;
     final HistoryRate historyRate;
     final WriterRoom writerRoom = new WriterRoom(this);
@@ -308,7 +325,7 @@ public final class Shards {
     }
 
     /** Throws if a shard that this node leads should not take so many bytes of changes just now. */
-    void requireRoom(Shard shard, int bytes) {
+    public void requireRoom(Shard shard, int bytes) {
         if (shard.span().hasEnded()) {
             return; // It only answers.
         }
@@ -316,7 +333,7 @@ public final class Shards {
         shard.requireRoom();
     }
 
-    boolean hasRemains(Shard shard) {
+    public boolean hasRemains(Shard shard) {
         return observers.stream().anyMatch(observer -> observer.hasRemains(shard));
     }
 
@@ -325,7 +342,7 @@ public final class Shards {
                 observers.stream().map(observer -> observer.fetchFiles(shard)).toArray(CompletableFuture<?>[]::new));
     }
 
-    void tell(Consumer<Observer> event) {
+    public void tell(Consumer<Observer> event) {
         observers.forEach(event);
     }
 

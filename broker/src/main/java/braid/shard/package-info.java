@@ -1,8 +1,9 @@
 /**
  * What a shard's log means: entries become sequence numbers, partition logs and registers, the same on every replica. A
- * leader batches writes into entries; any trusted replica serves watches up to its closed stamp.
+ * {@code Shard} is one replica, and {@code Shards} holds those of a node.
  *
- * <p>May use: protocol, catalog, config, history, partition, peer, raft, readiness, replication, journal.
+ * <p>May use: protocol, catalog, config, history, journal, partition, peer, raft, replication, shard.loss, shard.move,
+ * shard.session, shard.subscription, shard.time, shard.write.
  */
 @NullMarked
 package braid.shard;

@@ -8,8 +8,8 @@ import braid.peer.NodeContext;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
-import braid.topic.TopicProtocol.PartitionersInUse;
-import braid.topic.TopicProtocol.ReadPartitioners;
+import braid.topic.broker.TopicProtocol.PartitionersInUse;
+import braid.topic.broker.TopicProtocol.ReadPartitioners;
 import braid.wire.Records;
 import java.util.List;
 

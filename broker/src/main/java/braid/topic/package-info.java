@@ -1,8 +1,9 @@
 /**
- * What a node does so that its Kafka frontend can show feeds as topics: it names the brokers, turns offsets into
- * stamps, and saves an idempotent producer's batches once. It knows nothing of Kafka's wire format.
+ * What a node does so that its Kafka frontend can show feeds as topics. The {@code TopicService} answers the frontend,
+ * and knows nothing of Kafka's wire format.
  *
- * <p>May use: protocol, catalog, compaction, config, history, merge, proxy, partition, peer, replication, shard.
+ * <p>May use: protocol, catalog, history, partition, peer, proxy, shard, shard.write, topic.broker, topic.offset,
+ * topic.producer.
  */
 @NullMarked
 package braid.topic;

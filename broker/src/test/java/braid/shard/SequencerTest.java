@@ -10,6 +10,8 @@ import braid.partition.Storage;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
+import braid.shard.session.ProducerStates;
+import braid.shard.write.BlockEncoder;
 import braid.testing.World;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import braid.catalog.CatalogCopy;
+import braid.control.founding.Founding;
 import braid.metadata.Pace;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;

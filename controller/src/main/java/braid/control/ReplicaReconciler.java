@@ -8,6 +8,7 @@ import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.compaction.TableValues;
+import braid.control.founding.Joiner;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Arrived;
 import braid.metadata.ControlProtocol.CaughtUp;
@@ -25,7 +26,7 @@ import java.util.List;
 
 /**
  * Brings this node's replicas in line with the catalog: it starts those that it should hold, moves those that it leads,
- * and hands each shard to its preferred leader. The {@link braid.recovery.ReplicaDisposer} sees to those that it should not hold.
+ * and hands each shard to its preferred leader. The {@link braid.recovery.salvage.ReplicaDisposer} sees to those that it should not hold.
  *
  * <p>The copy may be old, or from an old disk. Starting an untrusted replica and handing over leadership are harmless
  * then. For all else it asks the catalog's leader first.
@@ -141,7 +142,7 @@ final class ReplicaReconciler {
                 && members.voters().containsAll(nodes);
     }
 
-    /** Until the {@link braid.recovery.Survivor} is done, the shard does not grow. */
+    /** Until the {@link braid.recovery.forced.Survivor} is done, the shard does not grow. */
     private boolean isBeingTakenOver(ReplicaStatus replica) {
         return catalog.get(Schema.TAKEOVER, replica.shard()) != null;
     }

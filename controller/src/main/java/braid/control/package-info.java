@@ -1,10 +1,10 @@
 /**
- * The catalog's services, which {@code Control} puts together on each node. Nothing here is on the data path.
- * {@code Founding} and the {@code Registrar} form the cluster, and the {@code Joiner} makes a node a member.
- * {@code Definitions} keeps tables and feeds, {@code TopicRules} their rules for Kafka clients, the {@code LayoutChanger} makes layouts and the {@code Pruner} drops
- * them. {@code Health} gives the status.
+ * The catalog's services, which {@code Control} puts together on each node. Nothing here is on the data path. The
+ * {@code ReplicaReconciler} starts the replicas that the catalog gives this node, and {@code Health} gives the status.
  *
- * <p>May use: protocol, catalog, compaction, config, metadata, peer, placement, raft, recovery, replication, reshape, retention, shard, topic.
+ * <p>May use: protocol, catalog, compaction, config, control.founding, control.settings, control.tables, metadata,
+ * peer, placement, raft, recovery, recovery.forced, recovery.restore, recovery.salvage, replication, shard, shard.move,
+ * shard.time.
  */
 @NullMarked
 package braid.control;

@@ -8,7 +8,7 @@ import braid.metadata.ControlProtocol.Report;
 import braid.protocol.AdminProtocol.NodeWork;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
-import braid.shard.LostTables;
+import braid.shard.loss.LostTables;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -10,7 +10,7 @@ import braid.metadata.UsageMeter.NodeUsage;
 import braid.peer.ToShard;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.replication.ReplicaStatus;
-import braid.shard.ShardLoad;
+import braid.shard.write.ShardLoad;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -82,7 +82,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param held the shards that serve nobody here until their restore is recorded
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
-     * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
+     * @param lostTables the ids of the {@link braid.shard.loss.LostTables} in its shards
      * @param version the newest cluster version that it speaks
      * @param loads those of the open shards that it leads
      * @param writtenPartitions how many partitions of its replicas have ever had a change

@@ -3,7 +3,7 @@
  * {@code CatalogSync} keeps each node's copy current along the {@code CatalogTree}, down which the {@code Surveyor}
  * also asks the nodes how they are.
  *
- * <p>May use: protocol, catalog, config, peer, raft, replication, shard.
+ * <p>May use: protocol, catalog, config, peer, raft, replication, shard, shard.loss, shard.write.
  */
 @NullMarked
 package braid.metadata;

@@ -1,8 +1,9 @@
 /**
  * Puts the parts of a node together. Start reading at {@link braid.node.Node}.
  *
- * <p>May use: protocol, access, catalog, compaction, config, control, fanout, group, merge, metadata, monitor, partition, peer,
- * proxy, recovery, replication, shard, source, topic, upgrade, upkeep.
+ * <p>May use: protocol, access, catalog, compaction, config, control, fanout, group, merge, metadata, monitor,
+ * partition, peer, proxy, recovery.forced, replication, shard, shard.subscription, source, topic, topic.broker,
+ * upgrade, upkeep.
  */
 @NullMarked
 package braid.node;

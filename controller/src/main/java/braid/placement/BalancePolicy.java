@@ -7,7 +7,7 @@ import braid.model.Words;
 import braid.placement.RangePlanner.OpenShard;
 import braid.placement.RangePlanner.Plan;
 import braid.placement.RangePlanner.Site;
-import braid.shard.ShardLoad;
+import braid.shard.write.ShardLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package braid.placement;
 
-import braid.shard.ShardLoad;
+import braid.shard.write.ShardLoad;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package braid.placement;
 
 import braid.metadata.UsageMeter.NodeUsage;
-import braid.shard.ShardLoad;
+import braid.shard.write.ShardLoad;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,15 +1,15 @@
 package braid.placement;
 
-import static braid.shard.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
-import static braid.shard.PartitionHeap.PARTITION_BYTES;
-import static braid.shard.PartitionHeap.PART_OF_HEAP;
+import static braid.shard.write.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
+import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
+import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.metadata.ControlProtocol.Report;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.shard.PartitionHeap;
+import braid.shard.write.PartitionHeap;
 import java.util.Collection;
 import java.util.Optional;
 

@@ -3,7 +3,7 @@
  * {@code PlacementPlanner} chooses moves, and the {@code ReplicaAssigner} and {@code LeaderHandover} make them. The
  * {@code Balancer} decides when shards split, merge and move, which the {@code RangeMover} carries out. An {@code Assessment} says how the cluster differs from what is wanted.
  *
- * <p>May use: protocol, catalog, config, metadata, peer, raft, replication, shard.
+ * <p>May use: protocol, catalog, config, metadata, peer, raft, replication, shard, shard.move, shard.write.
  */
 @NullMarked
 package braid.placement;

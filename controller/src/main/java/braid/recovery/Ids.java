@@ -52,7 +52,7 @@ public final class Ids {
      * Returns whether a replica's changes may be under ids that now stand for other tables. That is so if its history was not
      * the shard's when the shards were last asked.
      */
-    static boolean mayClash(CatalogCopy catalog, ReplicaStatus replica) {
+    public static boolean mayClash(CatalogCopy catalog, ReplicaStatus replica) {
         long asked = LastIds.in(catalog).epoch();
         Succession succession = Succession.of(catalog, replica.shard());
         return (asked != 0 || wereUsedUnasked(catalog))
@@ -73,7 +73,7 @@ public final class Ids {
     }
 
     /** Keeps what the stamps show through another recovery of the catalog, which gives all facts the same. */
-    static void restate(Draft draft, CatalogCopy catalog) {
+    public static void restate(Draft draft, CatalogCopy catalog) {
         LastIds last = LastIds.in(catalog);
         if (wereUsedUnasked(catalog)) {
             draft.put(

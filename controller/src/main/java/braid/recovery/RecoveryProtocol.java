@@ -11,7 +11,7 @@ import braid.metadata.ControlProtocol.ToCatalog;
 import braid.peer.ToShard;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.shard.LogMarks;
-import braid.shard.RecoveryNote;
+import braid.shard.loss.RecoveryNote;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -22,37 +22,38 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** Brings a node what the catalog has gained after an edition. */
     @Tag(345)
-    record Proclaim(Edition after, Delta delta) implements Request<Done> {}
+    public record Proclaim(Edition after, Delta delta) implements Request<Done> {}
 
     /** A shard has a fence of this proposal, of which the sender's catalog knows nothing. */
     @Tag(346)
-    record FoundFence(int feed, long proposal) implements ToCatalog<Done> {}
+    public record FoundFence(int feed, long proposal) implements ToCatalog<Done> {}
 
     /** A shard has noted these recoveries, of which the sender's catalog lacks some. */
     @Tag(347)
-    record FoundRecoveries(RecoveryNote note) implements ToCatalog<Done> {}
+    public record FoundRecoveries(RecoveryNote note) implements ToCatalog<Done> {}
 
     /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
     @Tag(350)
-    record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}
+    public record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}
 
     /** Tells the catalog's survivor, which has restarted in the midst of its recovery, that the operator still gives these nodes up. */
     @Tag(1020)
     public record ResumeCatalog(List<Integer> silent) implements Request<Done> {}
 
     @Tag(351)
-    record RecordRecoveries(List<Recovered> steps) implements ToCatalog<Done> {}
+    public record RecordRecoveries(List<Recovered> steps) implements ToCatalog<Done> {}
 
     /** A survivor has saved these. */
     @Tag(352)
-    record TakenOver(List<Outcome> outcomes) implements ToCatalog<Done> {}
+    public record TakenOver(List<Outcome> outcomes) implements ToCatalog<Done> {}
 
     /** The term that a takeover has led to. It is of the old era if the old majority came back in time. */
-    record Outcome(Takeover takeover, long term) {}
+    public record Outcome(Takeover takeover, long term) {}
 
     /** The leader of a term says where its shard really is, and what it has noted. */
     @Tag(353)
-    record Found(Holding instead, long term, List<Integer> voters, RecoveryNote note) implements ToCatalog<Done> {}
+    public record Found(Holding instead, long term, List<Integer> voters, RecoveryNote note)
+            implements ToCatalog<Done> {}
 
     /** Asks a leader that knows of this epoch of the catalog for the highest table that has had a change in its shard. */
     @Tag(355)
@@ -64,17 +65,17 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
 
     /** The sender leads a shard that is held until its restore is recorded. */
     @Tag(357)
-    record RestoreNoticed() implements ToCatalog<Done> {}
+    public record RestoreNoticed() implements ToCatalog<Done> {}
 
-    /** See {@link FolderMarks}. */
+    /** See {@link braid.recovery.restore.FolderMarks}. */
     @Tag(410)
-    record MarkFolder() implements Request<Marked> {}
+    public record MarkFolder() implements Request<Marked> {}
 
     @Tag(411)
-    record Marked(long mark) implements Message {}
+    public record Marked(long mark) implements Message {}
 
     @Tag(358)
-    record ReadLastStart(int shard) implements ToShard<LastStart> {}
+    public record ReadLastStart(int shard) implements ToShard<LastStart> {}
 
     /**
      * How a shard last started.
@@ -85,7 +86,7 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
      * @param partial see {@link LogMarks#partialRestart}
      */
     @Tag(359)
-    record LastStart(
+    public record LastStart(
             long coldStartAfter,
             long shared,
             LogMarks.@Nullable Restore restore,

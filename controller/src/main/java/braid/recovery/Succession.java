@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
 public record Succession(List<Step> steps) {
     /** Puts a recovered catalog's facts above any that a copy out of reach may have, however wrong a clock was. */
-    static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
+    public static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
 
     /** By shard. */
-    static final Kind<Succession> KIND = new Kind<>("succession/", Succession.class);
+    public static final Kind<Succession> KIND = new Kind<>("succession/", Succession.class);
 
-    static final Succession NONE = new Succession(List.of());
+    public static final Succession NONE = new Succession(List.of());
 
     /**
      * One recovery.
@@ -49,9 +49,9 @@ public record Succession(List<Step> steps) {
      * @param epoch with {@code version}, how far the catalog had come
      * @param lastTable the highest id of a table in that catalog
      */
-    record Basis(long safePoint, long epoch, long version, int lastTable) {
+    public record Basis(long safePoint, long epoch, long version, int lastTable) {
         /** The catalog must have the record of a shard's recovery, and not yet that of its own. */
-        static Basis of(int shard, CatalogCopy catalog) {
+        public static Basis of(int shard, CatalogCopy catalog) {
             List<Catalog.Recovery> all = Catalog.Recovery.concerning(List.of(shard), catalog.recoveries());
             return new Basis(
                     shard == Catalog.SHARD || all.isEmpty()
@@ -64,7 +64,7 @@ public record Succession(List<Step> steps) {
         }
     }
 
-    static Succession of(Catalog catalog, int shard) {
+    public static Succession of(Catalog catalog, int shard) {
         return Objects.requireNonNullElse(catalog.get(KIND, shard), NONE);
     }
 
@@ -80,14 +80,14 @@ public record Succession(List<Step> steps) {
      * Returns whether a term's era was begun by an earlier release, and is of the last recovery that the catalog has of a
      * shard. Those releases recorded only the survivor.
      */
-    static boolean isLastCounted(Catalog catalog, int shard, long term) {
+    public static boolean isLastCounted(Catalog catalog, int shard, long term) {
         return Eras.isCounted(term)
                 && lastSurvivor(catalog, shard)
                         .filter(node -> Eras.wasBegunOn(node, term))
                         .isPresent();
     }
 
-    static Optional<Integer> lastSurvivor(Catalog catalog, int shard) {
+    public static Optional<Integer> lastSurvivor(Catalog catalog, int shard) {
         return catalog.all(Schema.RECOVERY, "").stream()
                 .filter(each ->
                         each.recovery().shard() == shard && !each.recovery().isRestore())
@@ -96,32 +96,32 @@ public record Succession(List<Step> steps) {
     }
 
     /** Returns a term of the present era, or 0 if none is recorded. */
-    long term() {
+    public long term() {
         return steps.isEmpty() ? 0 : steps.get(steps.size() - 1).term;
     }
 
     /** Returns whether a term is of an era that has ended. */
-    boolean hasEnded(long term) {
+    public boolean hasEnded(long term) {
         return Eras.of(term) < Eras.of(term());
     }
 
     /** Returns whether a term is of an era that should be here, and is not. */
-    boolean lacks(long term) {
+    public boolean lacks(long term) {
         return Eras.of(term) != 0 && steps.stream().noneMatch(step -> Eras.of(step.term) == Eras.of(term));
     }
 
     /** Adds an era of which only a term is known. */
-    Succession then(long term) {
+    public Succession then(long term) {
         return then(term, 0, null);
     }
 
     /** Adds the era that a takeover has begun. */
-    Succession then(long term, Schema.Takeover over, CatalogCopy catalog) {
+    public Succession then(long term, Schema.Takeover over, CatalogCopy catalog) {
         return then(term, over.lastTerm(), Basis.of(over.shard(), catalog));
     }
 
     /** Adds a recovery, unless its era is no later than the present one. */
-    Succession then(long term, long keptTerm, @Nullable Basis basis) {
+    public Succession then(long term, long keptTerm, @Nullable Basis basis) {
         Step step = new Step(term, keptTerm, List.of(), 0, basis);
         return Eras.of(term) <= Eras.of(Math.max(keptTerm, term()))
                 ? this
@@ -132,7 +132,7 @@ public record Succession(List<Step> steps) {
      * Returns whether a left-out log's entries after the stamp that it shares with the present one were never committed. That is
      * proven if a later leader of its own era had committed others in their place before the recovery.
      */
-    boolean rulesOutCommitsAfter(long shared, ReplicaStatus leftOut) {
+    public boolean rulesOutCommitsAfter(long shared, ReplicaStatus leftOut) {
         long era = Eras.of(term());
         for (int i = steps.size() - 1; i >= 0; i--) {
             Step step = steps.get(i);
@@ -154,7 +154,7 @@ public record Succession(List<Step> steps) {
      * Returns the last of the catalog's stamps up to this one that tells a time. Those after a recovery's leap only count, until
      * the clocks have caught up.
      */
-    long lastDatedThrough(long stamp) {
+    public long lastDatedThrough(long stamp) {
         long dated = stamp;
         for (int i = steps.size() - 1; i >= 0; i--) {
             Basis basis = steps.get(i).basis;
@@ -166,7 +166,7 @@ public record Succession(List<Step> steps) {
     }
 
     /** Returns the version from which the catalog was recovered out of an epoch, or {@link Stamps#NONE}. */
-    long versionKeptOf(long epoch) {
+    public long versionKeptOf(long epoch) {
         return steps.stream()
                 .flatMap(step -> Stream.ofNullable(step.basis))
                 .filter(basis -> basis.epoch == epoch)
@@ -179,7 +179,7 @@ public record Succession(List<Step> steps) {
      * Returns the id up to which a left-out log means the same tables as the catalog. A recovered catalog makes no table until every
      * shard has a leader, so it can reuse an id of that log only after the log was left out.
      */
-    int lastTableKnownTo(long lastTerm) {
+    public int lastTableKnownTo(long lastTerm) {
         return steps.stream()
                 .filter(step -> lacks(lastTerm) || Eras.of(step.term) > Eras.of(lastTerm))
                 .mapToInt(step -> step.basis == null ? 0 : step.basis.lastTable)

@@ -20,7 +20,7 @@ import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.recovery.ReturningNodes;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;

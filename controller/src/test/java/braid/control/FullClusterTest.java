@@ -3,6 +3,7 @@ package braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig.Policy;
+import braid.control.settings.ClusterRetentionTest;
 import braid.protocol.AdminProtocol.NodeStatus;
 import java.time.Duration;
 import java.util.HexFormat;

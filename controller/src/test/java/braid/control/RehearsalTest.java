@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.link.Futures;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import java.io.IOException;

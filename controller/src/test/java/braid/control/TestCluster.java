@@ -18,7 +18,7 @@ import braid.model.BraidException;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.FoundingProtocol.Founded;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -67,7 +67,7 @@ public final class TestCluster {
         return of(size, size);
     }
 
-    static TestCluster of(int size, long seed) {
+    public static TestCluster of(int size, long seed) {
         TestCluster cluster = new TestCluster(seed, size);
         IntStream.range(0, size).forEach(cluster::start);
         cluster.init();
@@ -75,7 +75,7 @@ public final class TestCluster {
         return cluster;
     }
 
-    static String address(int node) {
+    public static String address(int node) {
         return "db" + node + ":7400";
     }
 
@@ -108,7 +108,7 @@ public final class TestCluster {
         nodes.put(config.id(), start(host(config.id()), config));
     }
 
-    Node start(SimHost host, NodeConfig config) {
+    public Node start(SimHost host, NodeConfig config) {
         if (!host.isUp()) {
             host.restart();
         }
@@ -169,7 +169,7 @@ public final class TestCluster {
     }
 
     /** Puts a copy of the catalog on the disk of a node that is not running. */
-    void plantCopy(int node, List<Fact> facts) {
+    public void plantCopy(int node, List<Fact> facts) {
         host(node).restart();
         try {
             CatalogCopy copy = new CatalogCopy(host(node), config(node, address(node), founders()));
@@ -231,7 +231,7 @@ public final class TestCluster {
     }
 
     /** Founds the cluster, whose nodes must all have been started. */
-    Founded init() {
+    public Founded init() {
         return await(admin.initCluster());
     }
 
@@ -255,7 +255,7 @@ public final class TestCluster {
     }
 
     /** Returns a list that collects, from now on, the messages of some kinds that are sent. */
-    List<Message> record(Predicate<Message> kinds) {
+    public List<Message> record(Predicate<Message> kinds) {
         List<Message> sent = new ArrayList<>();
         world.network().intercept((from, to, envelope, forward) -> {
             if (kinds.test(envelope.message())) {

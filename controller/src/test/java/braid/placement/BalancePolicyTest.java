@@ -6,7 +6,7 @@ import braid.catalog.Schema.Card;
 import braid.metadata.UsageMeter.NodeUsage;
 import braid.model.Table;
 import braid.placement.RangePlanner.OpenShard;
-import braid.shard.ShardLoad;
+import braid.shard.write.ShardLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -8,6 +8,7 @@ import braid.control.TestCluster;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.SettingsChange;
+import braid.recovery.salvage.ReplicaChanges;
 import braid.testing.SimDisk;
 import java.io.IOException;
 import java.time.Duration;

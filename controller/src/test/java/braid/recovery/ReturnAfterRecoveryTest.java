@@ -9,7 +9,7 @@ import braid.control.TestCluster;
 import braid.model.Dates;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
-import braid.shard.DateProtocol.SpreadShifts;
+import braid.shard.time.DateProtocol.SpreadShifts;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.time.Instant;

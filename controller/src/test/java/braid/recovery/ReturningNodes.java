@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.control.TestCluster;
 import braid.host.Disk;
 import braid.raft.Eras;
+import braid.recovery.salvage.LeftOutProtocol;
+import braid.recovery.salvage.LostChanges;
+import braid.recovery.salvage.LostFile;
+import braid.recovery.salvage.LostFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -57,11 +61,11 @@ public final class ReturningNodes {
         assertThat(cluster.refusals).isEmpty();
     }
 
-    static List<String> filesOn(TestCluster cluster, int node) {
+    public static List<String> filesOn(TestCluster cluster, int node) {
         return cluster.host(node).disk().list(LostFiles.PREFIX);
     }
 
-    static void deleteFiles(TestCluster cluster, int... nodes) {
+    public static void deleteFiles(TestCluster cluster, int... nodes) {
         IntStream.of(nodes)
                 .forEach(node ->
                         filesOn(cluster, node).forEach(cluster.host(node).disk()::delete));

@@ -9,6 +9,7 @@ import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.recovery.salvage.ReplicaChanges;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;

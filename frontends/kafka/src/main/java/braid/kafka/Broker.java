@@ -3,6 +3,20 @@ package braid.kafka;
 import braid.host.Loop;
 import braid.host.real.ConnectionLimit;
 import braid.host.real.MemoryBudget;
+import braid.kafka.connection.Caller;
+import braid.kafka.connection.KafkaConnection;
+import braid.kafka.connection.Login;
+import braid.kafka.connection.Lookups;
+import braid.kafka.connection.ReadThrottle;
+import braid.kafka.connection.RefusalLog;
+import braid.kafka.fetch.BatchCache;
+import braid.kafka.group.CoordinatorLocator;
+import braid.kafka.group.KafkaCoordinator;
+import braid.kafka.produce.Decoder;
+import braid.kafka.produce.KeyOrder;
+import braid.kafka.produce.KeyPlacement;
+import braid.kafka.produce.StuckWrites;
+import braid.kafka.produce.WrittenStarts;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Token;
@@ -16,31 +30,31 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What all the connections of one frontend share. */
-final class Broker {
+public final class Broker {
     private static final long SWEEP_MICROS = 500_000;
 
-    final FrontendContext context;
-    final Loop loop;
-    final long startedAt;
-    final Apis apis;
-    final Decoder decoder = new Decoder();
-    final KeyOrder keyOrder = new KeyOrder();
-    final KeyPlacement keyPlacement = new KeyPlacement();
-    final WrittenStarts writtenStarts = new WrittenStarts(this);
-    final RefusalLog complaints;
-    final CoordinatorLocator directory;
-    final BatchCache cache;
-    final KafkaCoordinator coordinator;
+    public final FrontendContext context;
+    public final Loop loop;
+    public final long startedAt;
+    public final Apis apis;
+    public final Decoder decoder = new Decoder();
+    public final KeyOrder keyOrder = new KeyOrder();
+    public final KeyPlacement keyPlacement = new KeyPlacement();
+    public final WrittenStarts writtenStarts = new WrittenStarts(this);
+    public final RefusalLog complaints;
+    public final CoordinatorLocator directory;
+    public final BatchCache cache;
+    public final KafkaCoordinator coordinator;
 
-    final MemoryBudget budget;
-    final Lookups lookups;
-    final ReadThrottle inflow;
-    final StuckWrites stuckWrites;
-    final ByteBufAllocator allocator;
-    final Callers<Caller> callers;
+    public final MemoryBudget budget;
+    public final Lookups lookups;
+    public final ReadThrottle inflow;
+    public final StuckWrites stuckWrites;
+    public final ByteBufAllocator allocator;
+    public final Callers<Caller> callers;
 
     /** Reads on behalf of all callers, each of which has claimed its partitions itself. */
-    final Caller own;
+    public final Caller own;
 
     private final Set<KafkaConnection> connections = new LinkedHashSet<>();
 
@@ -68,7 +82,7 @@ final class Broker {
     }
 
     /** Completes in a later turn of the loop, after the sockets have had theirs. */
-    static CompletableFuture<Void> pause(Loop loop, long micros) {
+    public static CompletableFuture<Void> pause(Loop loop, long micros) {
         CompletableFuture<Void> pause = new CompletableFuture<>();
         loop.schedule(micros, () -> pause.complete(null));
         return pause;
@@ -105,7 +119,7 @@ final class Broker {
         }
     }
 
-    void forget(KafkaConnection connection) {
+    public void forget(KafkaConnection connection) {
         connections.remove(connection);
     }
 

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.kafka.connection.Call;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -19,11 +20,11 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * <p>A revoked token is told to try again: its connection is about to be closed, and its next login names the cause.
  */
-final class KafkaErrors {
+public final class KafkaErrors {
     private KafkaErrors() {}
 
     /** Turns a refusal into an answer. Anything else stays a failure. */
-    static <T> CompletableFuture<T> orElse(CompletableFuture<T> future, Function<BraidException, T> answer) {
+    public static <T> CompletableFuture<T> orElse(CompletableFuture<T> future, Function<BraidException, T> answer) {
         return future.exceptionally(failure -> {
             if (Futures.cause(failure) instanceof BraidException refusal) {
                 return answer.apply(refusal);
@@ -32,7 +33,7 @@ final class KafkaErrors {
         });
     }
 
-    static Errors ofTopic(BraidException why) {
+    public static Errors ofTopic(BraidException why) {
         return switch (why.code()) {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID_ARGUMENT -> Errors.INVALID_TOPIC_EXCEPTION;
@@ -44,7 +45,7 @@ final class KafkaErrors {
     }
 
     /** Returns the error for a topic that was asked for by its id. */
-    static Errors byId(Errors error) {
+    public static Errors byId(Errors error) {
         return error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.UNKNOWN_TOPIC_ID : error;
     }
 
@@ -52,7 +53,7 @@ final class KafkaErrors {
      * MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. The consumer
      * with which Kafka Streams restores a store never resets by itself: Streams empties the store, and begins anew.
      */
-    static Errors ofFetching(BraidException why, Call<?> call) {
+    public static Errors ofFetching(BraidException why, Call<?> call) {
         if (why.code() == ErrorCode.CURSOR_EXPIRED
                 && call.isFromJava()
                 && call.head().clientId().endsWith("-restore-consumer")) {
@@ -67,7 +68,7 @@ final class KafkaErrors {
     }
 
     /** The name of the last one misleads, but it is the error that every client reports and none resets on. */
-    static Errors ofReading(BraidException why) {
+    public static Errors ofReading(BraidException why) {
         return switch (why.code()) {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case CLOSED, UNAUTHENTICATED -> Errors.NOT_LEADER_OR_FOLLOWER;
@@ -82,7 +83,7 @@ final class KafkaErrors {
      * <p>A producer from before a loss must be replaced. The name of Java's error for that misleads, but it ends the producer, and
      * Kafka Streams stops on it. After {@code PRODUCER_FENCED}, Streams would rebalance for ever with the same producer.
      */
-    static Errors ofWriting(BraidException why, Call<?> call) {
+    public static Errors ofWriting(BraidException why, Call<?> call) {
         Errors error = ofWriting(why);
         if (why.code() == ErrorCode.FENCED && call.isFromJava()) {
             return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
@@ -106,7 +107,7 @@ final class KafkaErrors {
         };
     }
 
-    static Errors ofGroup(BraidException why) {
+    public static Errors ofGroup(BraidException why) {
         return switch (why.code()) {
             case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_GROUP_ID;
             case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;

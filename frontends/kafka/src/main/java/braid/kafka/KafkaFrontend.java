@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.kafka.produce.Decoder;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Frontend;

@@ -2,19 +2,20 @@ package braid.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.kafka.connection.Call;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Refuses what Braid lacks, in the way that makes each client stop at once and say why. */
-final class MissingFeatures {
-    static final String NO_TRANSACTIONS = "Braid has no transactions.";
+public final class MissingFeatures {
+    public static final String NO_TRANSACTIONS = "Braid has no transactions.";
 
     private MissingFeatures() {}
 
     /** librdkafka would retry after any truer error, and shows the message with this one. */
-    static Errors refuseTransactions(Call<?> call) {
+    public static Errors refuseTransactions(Call<?> call) {
         call.complain("has a transactional.id, and " + NO_TRANSACTIONS);
         return call.isFromLibrdkafka() ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED : Errors.UNSUPPORTED_VERSION;
     }

@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.host.Loop;
+import braid.kafka.connection.Caller;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
  * Keeps a partition whose shards do not answer from holding up the others of a request, and those behind it on its
  * connection. A lookup that is slow has its partition probed, since it may only have much to do.
  */
-final class Outages {
+public final class Outages {
     /** Together these are longer than a failover. */
     private static final long SLOW_MICROS = 2_000_000;
 
@@ -32,17 +33,17 @@ final class Outages {
     private final Caller caller;
     private final Map<Key, Probe> probes = new HashMap<>();
 
-    Outages(Loop loop, Caller caller) {
+    public Outages(Loop loop, Caller caller) {
         this.loop = loop;
         this.caller = caller;
     }
 
-    static <T> CompletableFuture<T> refusal() {
+    public static <T> CompletableFuture<T> refusal() {
         return Futures.refused(ErrorCode.UNAVAILABLE, "A shard of the partition has no leader.");
     }
 
     /** Returns the outcome of a lookup, or of its substitute if the partition is out of service. */
-    <T> CompletableFuture<T> either(
+    public <T> CompletableFuture<T> either(
             Feed feed,
             int partition,
             Supplier<CompletableFuture<T>> lookup,

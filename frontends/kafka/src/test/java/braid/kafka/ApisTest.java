@@ -2,6 +2,7 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.kafka.connection.Head;
 import braid.model.BraidException;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;

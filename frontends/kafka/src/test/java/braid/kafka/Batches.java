@@ -20,8 +20,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** Record batches with a valid checksum and any content. */
-final class Batches {
-    static final int FIRST_TIMESTAMP_AT = 27;
+public final class Batches {
+    public static final int FIRST_TIMESTAMP_AT = 27;
 
     private static final int LENGTH_AT = 8;
     private static final int CHECKSUM_AT = 17;
@@ -35,7 +35,7 @@ final class Batches {
     private Batches() {}
 
     /** Returns a batch that announces this codec and count, whatever its body is. */
-    static MemoryRecords of(CompressionType codec, int count, byte[] body) {
+    public static MemoryRecords of(CompressionType codec, int count, byte[] body) {
         return sealed(ByteBuffer.allocate(HEADER.length + body.length)
                 .put(HEADER)
                 .put(body)
@@ -47,7 +47,7 @@ final class Batches {
     }
 
     /** Gives these bytes the checksum of a batch, if they have room for one. */
-    static MemoryRecords sealed(byte[] batch) {
+    public static MemoryRecords sealed(byte[] batch) {
         if (batch.length >= ATTRIBUTES_AT) {
             CRC32C checksum = new CRC32C();
             checksum.update(batch, ATTRIBUTES_AT, batch.length - ATTRIBUTES_AT);
@@ -56,7 +56,7 @@ final class Batches {
         return MemoryRecords.readableRecords(ByteBuffer.wrap(batch));
     }
 
-    static byte[] compress(CompressionType codec, byte[] body) {
+    public static byte[] compress(CompressionType codec, byte[] body) {
         ByteBufferOutputStream compressed = new ByteBufferOutputStream(body.length);
         try (OutputStream out = Compression.of(codec).build().wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2)) {
             out.write(body);
@@ -66,18 +66,18 @@ final class Batches {
         return Arrays.copyOf(compressed.buffer().array(), compressed.position());
     }
 
-    static byte[] bytesOf(MemoryRecords batch) {
+    public static byte[] bytesOf(MemoryRecords batch) {
         byte[] bytes = new byte[batch.sizeInBytes()];
         batch.buffer().get(bytes);
         return bytes;
     }
 
-    static byte[] randomBody(Random random, int count) {
+    public static byte[] randomBody(Random random, int count) {
         MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, randomRecords(random, count));
         return Arrays.copyOfRange(bytesOf(batch), RECORD_BATCH_OVERHEAD, batch.sizeInBytes());
     }
 
-    static SimpleRecord[] randomRecords(Random random, int count) {
+    public static SimpleRecord[] randomRecords(Random random, int count) {
         SimpleRecord[] records = new SimpleRecord[count];
         Arrays.setAll(records, i -> {
             Header[] headers = new Header[random.nextInt(3)];

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One cluster for all the tests of a class. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-abstract class ClusterFixture {
-    TestCluster cluster;
+public abstract class ClusterFixture {
+    public TestCluster cluster;
 
     @BeforeAll
     void start(@TempDir Path folder) {

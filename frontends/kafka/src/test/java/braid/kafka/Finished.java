@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** What a program that prints little came to. */
-record Finished(int status, String output) {
-    static Finished run(List<String> command) throws IOException, InterruptedException {
+public record Finished(int status, String output) {
+    public static Finished run(List<String> command) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         try {
             assertThat(process.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS))

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The commands that start outside clients. Each skips the test on a machine without its client, except in CI. */
-final class Programs {
+public final class Programs {
     private Programs() {}
 
     static List<String> java(String... arguments) {
@@ -27,17 +27,17 @@ final class Programs {
     }
 
     /** Debian's own Python is the one that has its packages. */
-    static List<String> python(String... arguments) {
+    public static List<String> python(String... arguments) {
         assumeWorks("/usr/bin/python3", "-c", "import confluent_kafka");
         return concat(List.of("/usr/bin/python3"), arguments);
     }
 
-    static List<String> node(String... arguments) {
+    public static List<String> node(String... arguments) {
         assumeWorks("node", "-e", "require('kafkajs')");
         return concat(List.of("node"), arguments);
     }
 
-    static List<String> kcat(String... arguments) {
+    public static List<String> kcat(String... arguments) {
         assumeTrue(Tools.has("kcat"));
         return concat(List.of("kcat"), arguments);
     }

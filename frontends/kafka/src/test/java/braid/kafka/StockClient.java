@@ -21,17 +21,17 @@ import java.util.concurrent.locks.LockSupport;
  * One kind of client, as two processes: one writes to a table, and one reads a feed over it, in a group. The producer
  * takes lines of {@code KEY VALUE}, and the consumer prints {@code PARTITION OFFSET KEY VALUE}.
  */
-final class StockClient implements AutoCloseable {
+public final class StockClient implements AutoCloseable {
     private static final int KEYS = 50;
 
-    enum Kind {
+    public enum Kind {
         JAVA,
         JAVA_CONSUMER_PROTOCOL,
         KCAT,
         PYTHON,
         KAFKAJS;
 
-        List<String> command(String role, String servers, String topic) {
+        public List<String> command(String role, String servers, String topic) {
             return switch (this) {
                 case JAVA -> Programs.java(JavaClient.class.getName(), role, servers, topic);
                 case JAVA_CONSUMER_PROTOCOL ->

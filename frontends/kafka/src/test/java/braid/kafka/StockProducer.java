@@ -23,30 +23,29 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** A stock producer that sends the values 0, 1, 2 and so on, and keeps its client's report of each. */
-abstract class StockProducer implements AutoCloseable {
-    enum Library {
+public abstract class StockProducer implements AutoCloseable {
+    public enum Library {
         JAVA,
         LIBRDKAFKA;
 
-        StockProducer open(TestCluster cluster, String topic, boolean idempotent) throws IOException {
+        public StockProducer open(TestCluster cluster, String topic, boolean idempotent) throws IOException {
             return this == JAVA ? new Java(cluster, topic, idempotent) : new Librdkafka(cluster, topic, idempotent);
         }
     }
 
-    final Set<Integer> saved = ConcurrentHashMap.newKeySet();
-    final Set<Integer> failed = ConcurrentHashMap.newKeySet();
+    public final Set<Integer> saved = ConcurrentHashMap.newKeySet();
+    public final Set<Integer> failed = ConcurrentHashMap.newKeySet();
 
     /** By value, the offsets that the client gives out as real. */
-    final Map<Integer, Long> offsets = new ConcurrentHashMap<>();
+    public final Map<Integer, Long> offsets = new ConcurrentHashMap<>();
 
     /** Why the client refuses to send, if it does. */
-    @Nullable
-    Throwable endedBy;
+    public @Nullable Throwable endedBy;
 
     private int sent;
 
     /** Returns a table's values, having checked that those of each key rise. */
-    static List<Integer> valuesInOrder(TestCluster cluster, String table) {
+    public static List<Integer> valuesInOrder(TestCluster cluster, String table) {
         List<Integer> values = new ArrayList<>();
         Map<String, Integer> lastOfKey = new HashMap<>();
         try (Reader reader = cluster.braid.reader(ReadOptions.feed(table).untilNow())) {
@@ -66,12 +65,12 @@ abstract class StockProducer implements AutoCloseable {
     }
 
     /** Sends the next value and returns it. Without a partition, the client's default partitioner chooses. */
-    final int send(String key, @Nullable Integer partition) {
+    public final int send(String key, @Nullable Integer partition) {
         send(key, sent, partition);
         return sent++;
     }
 
-    final void awaitReports() {
+    public final void awaitReports() {
         flush();
         TestCluster.await("every report", () -> saved.size() + failed.size() == sent);
     }

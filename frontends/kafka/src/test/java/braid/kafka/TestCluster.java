@@ -27,27 +27,27 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Three node processes, with a native client and stock Kafka clients. */
-final class TestCluster implements AutoCloseable {
-    static final Duration PATIENCE = Duration.ofSeconds(90);
+public final class TestCluster implements AutoCloseable {
+    public static final Duration PATIENCE = Duration.ofSeconds(90);
 
-    final LocalCluster nodes;
-    final BraidClient braid;
+    public final LocalCluster nodes;
+    public final BraidClient braid;
 
     TestCluster(Path folder) {
         this(folder, Map.of());
     }
 
-    TestCluster(Path folder, Map<String, String> settings) {
+    public TestCluster(Path folder, Map<String, String> settings) {
         this(folder, ClusterPlan.of(3).withSettings(settings));
     }
 
-    TestCluster(Path folder, ClusterPlan plan) {
+    public TestCluster(Path folder, ClusterPlan plan) {
         nodes = LocalCluster.up(folder.resolve("cluster"), plan);
         braid = BraidClient.builder().servers(nodes.servers()).timeout(PATIENCE).build();
         braid.await(braid.admin().awaitReady());
     }
 
-    static void await(String what, BooleanSupplier condition) {
+    public static void await(String what, BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(deadline - System.nanoTime()).as("time left for " + what).isPositive();
@@ -55,7 +55,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    static List<ConsumerRecord<String, String>> take(KafkaConsumer<String, String> consumer, int atLeast) {
+    public static List<ConsumerRecord<String, String>> take(KafkaConsumer<String, String> consumer, int atLeast) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
         await(atLeast + " records", () -> {
             consumer.poll(Duration.ofMillis(100)).forEach(records::add);
@@ -64,11 +64,11 @@ final class TestCluster implements AutoCloseable {
         return records;
     }
 
-    String servers() {
+    public String servers() {
         return IntStream.range(0, nodes.size()).mapToObj(nodes::kafkaAddress).collect(Collectors.joining(","));
     }
 
-    boolean hasLogged(int node, String text) {
+    public boolean hasLogged(int node, String text) {
         try {
             return Files.readString(nodes.log(node)).contains(text);
         } catch (IOException e) {
@@ -76,32 +76,32 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    void createTable(String name, int streams) {
+    public void createTable(String name, int streams) {
         braid.await(braid.admin().createTable(name, 200, "", streams));
     }
 
     /** Saves the values from {@code first} up to {@code end}, under 50 keys. */
-    void write(String table, int first, int end) {
+    public void write(String table, int first, int end) {
         for (int i = first; i < end; i++) {
             var unused = braid.writer().put(table, "k" + i % 50, Integer.toString(i));
         }
         braid.await(braid.writer().flush());
     }
 
-    KafkaProducer<String, String> producer(Object... settings) {
+    public KafkaProducer<String, String> producer(Object... settings) {
         return new KafkaProducer<>(settings(settings), new StringSerializer(), new StringSerializer());
     }
 
-    KafkaConsumer<String, String> consumer(Object... settings) {
+    public KafkaConsumer<String, String> consumer(Object... settings) {
         return new KafkaConsumer<>(settings(settings), new StringDeserializer(), new StringDeserializer());
     }
 
-    Admin admin() {
+    public Admin admin() {
         return Admin.create(settings());
     }
 
     /** Reads a topic from its start to its present end. */
-    List<ConsumerRecord<String, String>> readAll(String topic) {
+    public List<ConsumerRecord<String, String>> readAll(String topic) {
         try (var consumer = consumer()) {
             List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))

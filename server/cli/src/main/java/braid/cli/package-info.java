@@ -3,7 +3,7 @@
  * it holds no logic of its own. Nothing depends on this package.
  *
  * <p>May use: protocol, authority, bench.cluster, bench.crew, bench.run, bench.system, bench.workload, client,
- * host.real, host.tls, json, local, recovery, server, simulation.
+ * host.real, host.tls, json, local, recovery.salvage, server, simulation.
  */
 @NullMarked
 package braid.cli;

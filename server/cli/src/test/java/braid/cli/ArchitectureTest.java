@@ -9,6 +9,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,7 +77,7 @@ final class ArchitectureTest {
 
     @Test
     void packagesDependOneWay() {
-        slices().matching("braid.(**)").should().beFreeOfCycles().check(BRAID);
+        slices().assignedFrom(new Layers()).should().beFreeOfCycles().check(BRAID);
         for (String name : PROTOCOL) {
             assertThat(mayUse(name)).as(name).isSubsetOf(PROTOCOL.subList(0, PROTOCOL.indexOf(name)));
         }
@@ -140,6 +142,22 @@ final class ArchitectureTest {
                                 .results()
                                 .map(found -> source.getFileName() + ": " + found.group())))
                 .isEmpty();
+    }
+
+    /**
+     * Each package is a layer, except that two are divided by subject only. The parts of a replica refer back to their
+     * {@code Shard}, and Kafka's handlers to their connection.
+     */
+    private static final class Layers implements SliceAssignment {
+        @Override
+        public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return SliceIdentifier.of(type.getPackageName().replaceAll("^(braid\\.(shard|kafka))\\..*", "$1"));
+        }
+
+        @Override
+        public String getDescription() {
+            return "packages";
+        }
     }
 
     private static Set<String> mayUse(String name) {

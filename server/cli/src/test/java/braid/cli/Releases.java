@@ -7,7 +7,7 @@ import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.MovedFolder;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;

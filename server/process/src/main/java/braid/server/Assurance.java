@@ -1,7 +1,7 @@
 package braid.server;
 
 import braid.model.BraidException;
-import braid.shard.Confirmations;
+import braid.shard.loss.Confirmations;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

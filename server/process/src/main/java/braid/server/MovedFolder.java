@@ -3,7 +3,7 @@ package braid.server;
 import braid.host.real.FileDisk;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

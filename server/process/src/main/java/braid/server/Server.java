@@ -14,7 +14,7 @@ import braid.model.BraidException;
 import braid.node.Node;
 import braid.peer.Tenants;
 import braid.protocol.Use.Resource;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -10,7 +10,7 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.BraidException;
-import braid.shard.BackupCheck;
+import braid.shard.loss.BackupCheck;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;

@@ -4,7 +4,7 @@ import static braid.model.Invariants.check;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.World;
 import java.io.IOException;

@@ -11,7 +11,7 @@ import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.Feed;
 import braid.placement.Assessment;
-import braid.recovery.LostChanges;
+import braid.recovery.salvage.LostChanges;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.testing.World;

@@ -18,7 +18,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Sync;
-import braid.shard.ExpiryCheck;
+import braid.shard.subscription.ExpiryCheck;
 import braid.simulation.check.Write;
 import braid.testing.World;
 import java.util.List;

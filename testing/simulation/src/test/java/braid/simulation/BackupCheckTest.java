@@ -6,7 +6,7 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.shard.BackupCheck;
+import braid.shard.loss.BackupCheck;
 import braid.testing.SimDisk;
 import java.io.IOException;
 import java.time.Duration;

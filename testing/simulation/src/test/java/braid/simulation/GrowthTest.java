@@ -8,7 +8,7 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
 import braid.model.View;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;

@@ -14,7 +14,7 @@ import braid.protocol.WriteProtocol;
 import braid.shard.Command.Append;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
-import braid.topic.TopicProtocol.Submit;
+import braid.topic.broker.TopicProtocol.Submit;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;

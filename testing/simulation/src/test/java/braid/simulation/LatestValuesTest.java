@@ -28,7 +28,7 @@ import braid.model.TableRetention;
 import braid.model.View;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.MonitorProtocol.Ailment;
-import braid.shard.MoveProtocol;
+import braid.shard.move.MoveProtocol;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.wire.Bytes;

@@ -17,7 +17,7 @@ import braid.model.ShardMap;
 import braid.model.Table;
 import braid.model.View;
 import braid.protocol.KafkaProtocol;
-import braid.shard.MoveProtocol;
+import braid.shard.move.MoveProtocol;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
 import braid.testing.SimDisk;

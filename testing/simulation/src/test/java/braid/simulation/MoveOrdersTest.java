@@ -10,7 +10,7 @@ import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
-import braid.shard.MoveProtocol;
+import braid.shard.move.MoveProtocol;
 import braid.simulation.SimCluster.Plan;
 import java.util.List;
 import java.util.Set;

@@ -4,7 +4,7 @@ import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
-import braid.shard.DateProtocol.SpreadShifts;
+import braid.shard.time.DateProtocol.SpreadShifts;
 import braid.testing.SimHost;
 import java.io.IOException;
 import java.time.Duration;

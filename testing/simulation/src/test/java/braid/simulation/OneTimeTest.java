@@ -9,7 +9,7 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
-import braid.shard.DateProtocol.NodeTimes;
+import braid.shard.time.DateProtocol.NodeTimes;
 import braid.testing.SimHost;
 import java.time.Duration;
 import java.time.Instant;

@@ -22,7 +22,7 @@ import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.Numbering;
 import braid.replication.ReplicationProtocol.PeerMessage;
-import braid.shard.Anchor;
+import braid.shard.loss.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -3,7 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
-import braid.recovery.LostChanges;
+import braid.recovery.salvage.LostChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -19,7 +19,7 @@ import braid.model.Table;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
-import braid.shard.DateProtocol.NodeTimes;
+import braid.shard.time.DateProtocol.NodeTimes;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;

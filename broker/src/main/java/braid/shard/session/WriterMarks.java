@@ -1,0 +1,257 @@
+package braid.shard.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.Stamps;
+import braid.protocol.NamedWriterProtocol;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.Mark;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
+import braid.protocol.NamedWriterProtocol.ShardMarks;
+import braid.protocol.NamedWriterProtocol.Span;
+import braid.protocol.NamedWriterProtocol.WriterInfo;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.shard.loss.LossJudge;
+import braid.shard.session.WriterNameProtocol.Bid;
+import braid.shard.session.WriterNameProtocol.ClaimName;
+import braid.shard.session.WriterNameProtocol.NameHeld;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one shard keeps of one named writer, as its leader reads and changes it. It is all in registers, so it outlasts
+ * retention, and goes back only together with the shard's changes.
+ */
+public record WriterMarks(Shard shard, Catalog catalog, String name) {
+    public static final String PREFIX = "writer/";
+    public static final String CHECKPOINTS = PREFIX + "checkpoint/";
+    private static final String CLAIMS = PREFIX + "claim/";
+
+    /** A shard that takes over slots must copy these from their former shards, and no other register of a writer. */
+    public static final String MARKS = PREFIX + "mark/";
+
+    /**
+     * The epoch that may write.
+     *
+     * @param since a stamp that the shard had closed when it took the bid
+     * @param firstHistory that of the name's first bid here
+     * @param fromSlot where the shard's slots begin
+     * @param drops how many partitions had been dropped with their tables
+     */
+    private record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops) {}
+
+    /** Only the name's home shard has one. */
+    private record Saved(long epoch, long number, int history, Checkpoint checkpoint) {}
+
+    /** Returns the names whose home is a shard. */
+    static List<WriterInfo> atHomeIn(Shard shard, Catalog catalog) {
+        return shard.registers().under(CLAIMS).stream()
+                .map(claim -> new WriterMarks(shard, catalog, claim.key().substring(CLAIMS.length())))
+                .filter(WriterMarks::isHome)
+                .map(WriterMarks::info)
+                .toList();
+    }
+
+    static int homeAmong(int foundingShards, String name) {
+        return Math.floorMod(Bytes.utf8(name).checksum(), Math.max(1, foundingShards));
+    }
+
+    static boolean mayLoseChanges(Catalog.Recovery recovery) {
+        return recovery.isRestore() || recovery.shard() != Catalog.SHARD;
+    }
+
+    /** Takes a bid, or answers with a higher epoch to bid. Stamps make the epochs, so they rise after a drop or a restore too. */
+    CompletableFuture<NameHeld> claim(ClaimName request) {
+        Bid bid = request.bid();
+        Claim held = claim();
+        if (held != null && held.bid.equals(bid)) {
+            return afterEarlierBatches(bid.epoch());
+        }
+        long lastEpoch = held == null ? 0 : held.bid.epoch();
+        if (bid.epoch() <= lastEpoch) {
+            return completedFuture(NameHeld.outbidBy(Math.max(lastEpoch + 1, shard.nextStamp())));
+        }
+        if (held == null && isHome() && shard.registers().under(CLAIMS).size() >= Limits.NAMED_WRITERS) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "A cluster has at most %d named writers. Drop some that are not needed."
+                            .formatted(Limits.NAMED_WRITERS));
+        }
+        Claim claim = new Claim(
+                bid,
+                shard.closedStamp(),
+                held == null ? bid.history() : held.firstHistory,
+                request.fromSlot(),
+                request.toSlot(),
+                catalog.droppedTables().partitions());
+        List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
+        ShardMarks marks = marks();
+        marks.marks().stream() // Inherited marks that the shard's own has reached say nothing more.
+                .filter(mark -> mark.origin() != shard.id())
+                .filter(mark -> NamedWriterProtocol.compare(mark.position(), marks.own()) <= 0)
+                .forEach(mark -> puts.add(new Put(markKey(mark.origin()), Put.ANY, null)));
+        return update(puts).thenCompose(stamp -> afterEarlierBatches(bid.epoch()));
+    }
+
+    /** Reads the present state for the epoch that holds the name. */
+    CompletableFuture<NameHeld> resume(long epoch) {
+        return shard.close(Stamps.NONE).thenApply(closed -> held(require(epoch)));
+    }
+
+    CompletableFuture<Long> save(SaveCheckpoint request) {
+        Claim claim = require(request.epoch());
+        Saved last = saved();
+        boolean isFirst = last == null || last.epoch != request.epoch();
+        if (request.number() > (last == null || isFirst ? 0 : last.number) + 1) {
+            throw forgotten("has lost a checkpoint that it had acknowledged");
+        }
+        List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
+        if (last == null || isFirst || isAfter(request, last)) {
+            Saved next = new Saved(request.epoch(), request.number(), claim.bid.history(), request.checkpoint());
+            puts.add(new Put(CHECKPOINTS + name, Put.ANY, Records.encode(Saved.class, next)));
+        }
+        return update(puts);
+    }
+
+    /** Removes the checkpoint and the marks, and unless it is to be kept the claim. */
+    CompletableFuture<Long> release(long epoch, boolean keepsClaim) {
+        Claim claim = claim();
+        if (claim != null && claim.bid.epoch() != epoch) {
+            throw NamedWriterProtocol.fenced(name);
+        }
+        List<Put> puts = new ArrayList<>();
+        puts.add(replacingClaim(claim != null && keepsClaim ? Records.encode(Claim.class, claim) : null));
+        puts.add(new Put(CHECKPOINTS + name, Put.ANY, null));
+        marks().marks().forEach(mark -> puts.add(new Put(markKey(mark.origin()), Put.ANY, null)));
+        return update(puts);
+    }
+
+    /** Returns why an epoch may not write, or null if it may. A loss ends every claim, since it may have taken a later one. */
+    @Nullable
+    BraidException refusalOf(long epoch) {
+        Claim claim = claim();
+        if (claim != null && claim.bid.epoch() > epoch) {
+            return NamedWriterProtocol.fenced(name);
+        }
+        if (claim == null || claim.bid.epoch() < epoch) {
+            return forgotten("does not know this epoch: the name was dropped, or the shard is new or has lost data");
+        }
+        if (catalog.droppedTables().partitions() > claim.drops) {
+            return forgotten("has seen the drop of a table, whose name may now be another's");
+        }
+        int known = claim.bid.recoveries();
+        Batch fromClaim = new Batch(shard.id(), 0, claim.since, 1, 0, Bytes.EMPTY, true, known);
+        return catalog.recoveries().stream().skip(known).anyMatch(WriterMarks::mayLoseChanges)
+                        || LossJudge.refusalOf(fromClaim, shard, catalog) != null
+                ? forgotten("has seen a restore or a forced recovery, which may have lost changes of this writer")
+                : null;
+    }
+
+    BraidException forgotten(String why) {
+        return new BraidException(
+                ErrorCode.WRITER_FORGOTTEN,
+                "Shard %d %s. Open the writer '%s' again, and go on from its checkpoint."
+                        .formatted(shard.id(), why, name));
+    }
+
+    ShardMarks marks() {
+        return new ShardMarks(
+                shard.id(),
+                shard.registers().under(MARKS + name + "/").stream()
+                        .map(register -> Records.decode(Mark.class, requireNonNull(register.value())))
+                        .toList());
+    }
+
+    /** Returns what moves the shard's own mark, or throws if the epoch may not write. */
+    Put moveTo(Span span) {
+        Claim claim = require(span.epoch());
+        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, span.through(), span.newestTable());
+        return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
+    }
+
+    /** A batch that was admitted under the last claim may lie behind the new one in the log, but is not proposed once that is applied. */
+    private CompletableFuture<NameHeld> afterEarlierBatches(long epoch) {
+        return shard.closeForRecord().thenApply(stamp -> {
+            Claim claim = claim();
+            return claim != null && claim.bid.epoch() == epoch
+                    ? held(claim)
+                    : NameHeld.outbidBy(Math.max(epoch + 1, shard.nextStamp()));
+        });
+    }
+
+    private NameHeld held(Claim claim) {
+        Saved saved = saved();
+        return saved == null
+                ? new NameHeld(claim.bid.epoch(), claim.firstHistory, null, marks())
+                : new NameHeld(claim.bid.epoch(), saved.history, saved.checkpoint, marks());
+    }
+
+    private WriterInfo info() {
+        NameHeld held = held(requireNonNull(claim()));
+        Checkpoint last = held.checkpoint();
+        return last == null
+                ? new WriterInfo(name, held.epoch(), Bytes.EMPTY, 0)
+                : new WriterInfo(
+                        name, held.epoch(), last.position(), last.state().length());
+    }
+
+    private static boolean isAfter(SaveCheckpoint request, Saved last) {
+        int order = NamedWriterProtocol.compare(request.checkpoint().position(), last.checkpoint.position());
+        return request.number() > last.number || (request.number() == last.number && order > 0);
+    }
+
+    private Claim require(long epoch) {
+        BraidException refusal = refusalOf(epoch);
+        if (refusal != null) {
+            throw refusal;
+        }
+        return requireNonNull(claim());
+    }
+
+    /** Every update has this put, so it fails if any other has come between its decision and its entry. */
+    private Put replacingClaim(@Nullable Bytes value) {
+        Register present = shard.registers().get(CLAIMS + name);
+        return new Put(CLAIMS + name, present == null ? Put.ABSENT : present.stamp(), value);
+    }
+
+    private CompletableFuture<Long> update(List<Put> puts) {
+        return shard.update(puts)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
+                        ? Futures.refused(ErrorCode.BUSY, "Another request for the writer '" + name + "' came first.")
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private boolean isHome() {
+        return homeAmong(catalog.foundingShards(), name) == shard.id();
+    }
+
+    private String markKey(int origin) {
+        return MARKS + name + "/" + origin;
+    }
+
+    private @Nullable Claim claim() {
+        return read(CLAIMS + name, Claim.class);
+    }
+
+    private @Nullable Saved saved() {
+        return read(CHECKPOINTS + name, Saved.class);
+    }
+
+    private <T> @Nullable T read(String key, Class<T> type) {
+        Register register = shard.registers().get(key);
+        return register == null ? null : Records.decode(type, requireNonNull(register.value()));
+    }
+}

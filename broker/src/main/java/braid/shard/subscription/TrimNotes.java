@@ -1,0 +1,221 @@
+package braid.shard.subscription;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.history.History;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.PartitionSet;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.model.RunIndex;
+import braid.model.Stamps;
+import braid.model.TableStamps;
+import braid.model.View;
+import braid.peer.NodeContext;
+import braid.shard.DropSweeper;
+import braid.shard.Shard;
+import braid.shard.ShardProtocol.LastChange;
+import braid.shard.ShardProtocol.LastChanges;
+import braid.shard.ShardProtocol.NoteEmptied;
+import braid.shard.Shards;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a shard's leader: brings the {@link TrimNote}s up to date before a trim. A prefix feed's follows every trim of its
+ * partitions, and another feed's only a trim that passes a move. Without a note a cursor may expire in vain, but never skips.
+ */
+public final class TrimNotes {
+    private static final int READ_BYTES = 512 << 10;
+
+    private record Subject(int shard, long feedIdentity, int recoveries) {}
+
+    /** A shard's newest note on a feed, if it has any. */
+    private record Newest(@Nullable TrimNote note, CompletableFuture<?> saved) {}
+
+    private final NodeContext context;
+
+    /** The newest notes that are not applied yet. The next builds on them, since full disks delete what they were made from. */
+    private final Map<Subject, Newest> proposed = new HashMap<>();
+
+    public TrimNotes(NodeContext context, Shards shards) {
+        this.context = context;
+        DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
+        shards.serve(NoteEmptied.class, this::noteEmptied);
+    }
+
+    /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */
+    public CompletableFuture<?> noteThrough(Shard shard, TableStamps through) {
+        return forEachFeed(through, (feed, end) -> note(shard, feed, end, false));
+    }
+
+    /** The same, but it ends once the notes have their place in the log. Full disks save them when the trim has made room. */
+    public CompletableFuture<?> proposeThrough(Shard shard, TableStamps through) {
+        return forEachFeed(through, (feed, end) -> propose(shard, feed, end, false));
+    }
+
+    private CompletableFuture<?> forEachFeed(TableStamps trim, BiFunction<Feed, Long, CompletableFuture<?>> note) {
+        CompletableFuture<?> done = completedFuture(null);
+        for (Feed feed : context.catalog().feeds()) {
+            long through = feed.tables().stream()
+                    .mapToLong(table -> trim.of(table.id()))
+                    .reduce(trim.all(), Math::max);
+            long end = feed.prefixes().isEmpty() ? feed.layoutAt(through + 1).since() : through;
+            if (end > Stamps.NONE && end <= through) {
+                done = done.thenCompose(earlier -> note.apply(feed, end).exceptionally(unreadable -> null));
+            }
+        }
+        return done;
+    }
+
+    /** Once the layouts are dropped, nothing could say any more which stream a trimmed change was in. */
+    private CompletableFuture<LastChanges> noteEmptied(Shard shard, NoteEmptied request) {
+        LastChanges unknown = new LastChanges(Position.endOf(request.since()), List.of());
+        Feed feed = context.catalog().feed(request.feed());
+        if (feed == null || feed.layoutAt(request.since() + 1).version() != request.layout()) {
+            return completedFuture(unknown);
+        }
+        int recoveries = context.catalog().recoveries().size();
+        return note(shard, feed, request.since(), true).thenApply(stamp -> {
+            TrimNote note = TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
+            return note == null || note.through() < request.since() || note.layout() < request.layout()
+                    ? unknown
+                    : new LastChanges(note.floor(), note.lasts());
+        });
+    }
+
+    private CompletableFuture<?> note(Shard shard, Feed feed, long end, boolean isEmptied) {
+        return propose(shard, feed, end, isEmptied).thenCompose(newest -> newest.saved);
+    }
+
+    /** Ends as soon as a note is proposed, or none is found to be needed. */
+    private CompletableFuture<Newest> propose(Shard shard, Feed feed, long end, boolean isEmptied) {
+        int recoveries = context.catalog().recoveries().size();
+        Subject subject = new Subject(shard.id(), feed.identity(), recoveries);
+        Newest newest = Objects.requireNonNullElseGet(
+                proposed.get(subject),
+                () -> new Newest(TrimNote.in(shard, feed.id(), feed.identity(), recoveries), completedFuture(null)));
+        TrimNote before = newest.note;
+        if (before != null && before.through() >= end) {
+            return completedFuture(newest);
+        }
+        PartitionSet partitions = feed.partitionsOf(
+                        View.WHOLE_FEED, feed.layout(), context.catalog().shardMap())
+                .get(shard.id());
+        if (partitions == null) {
+            return completedFuture(newest);
+        }
+        History history = shard.logs().history();
+        Sketch sketch = new Sketch(feed, before);
+        return history.withLastTrimmed(partitions, sketch::takeTrimmed)
+                .thenCompose(after -> survey(shard, partitions, isEmptied ? end : after, end, sketch))
+                .thenApply(surveyed -> sketch.hasNews || isEmptied
+                        ? save(shard, feed, subject, sketch.toNote(recoveries, end))
+                        : newest);
+    }
+
+    /** What a full or slow disk has kept out of history is read from memory. */
+    private CompletableFuture<Void> survey(Shard shard, PartitionSet partitions, long after, long end, Sketch sketch) {
+        History history = shard.logs().history();
+        long stored = Math.min(end, history.durable().through());
+        if (after >= end) {
+            return completedFuture(null);
+        } else if (after < stored) {
+            return history.survey(partitions, after, stored, sketch::take)
+                    .thenCompose(surveyed -> survey(shard, partitions, stored, end, sketch));
+        }
+        return shard.logs()
+                .read(partitions, Position.endOf(after), end, READ_BYTES)
+                .thenComposeAsync(
+                        slice -> {
+                            slice.pieces().forEach(sketch::take);
+                            return survey(shard, partitions, slice.through(), end, sketch);
+                        },
+                        context.loop());
+    }
+
+    private Newest save(Shard shard, Feed feed, Subject subject, TrimNote note) {
+        Newest newest = new Newest(note, shard.update(List.of(note.put(feed.id()))));
+        proposed.put(subject, newest);
+        var unused = newest.saved.whenComplete((stamp, failure) -> proposed.remove(subject, newest));
+        return newest;
+    }
+
+    /** A note in the making. One worker at a time fills it in. */
+    private static final class Sketch {
+        private static final BinaryOperator<Position> LATER = BinaryOperator.maxBy(Comparator.naturalOrder());
+        private final Feed feed;
+        private final KeyFilter filter;
+        private final Map<Integer, Position> lasts = new TreeMap<>();
+        private final long known;
+        private Position floor = Position.START;
+        private boolean hasNews;
+
+        Sketch(Feed feed, @Nullable TrimNote before) {
+            this.feed = feed;
+            this.filter = new KeyFilter(feed.prefixes());
+            this.known = before == null ? Stamps.NONE : before.through();
+            this.hasNews = feed.prefixes().isEmpty();
+            if (before != null) {
+                before.lasts().forEach(last -> lasts.put(last.stream(), last.position()));
+                // A note without a change has given none to a wrong stream. Its layout may just have been dropped.
+                boolean missedAMove =
+                        !lasts.isEmpty() && feed.layoutAt(known + 1).version() != before.layout();
+                floor = missedAMove ? LATER.apply(before.floor(), Position.endOf(known)) : before.floor();
+            }
+        }
+
+        /**
+         * Takes each partition's last trimmed change for the feed's, and returns the stamp after which history must be read.
+         * If a move came before the last of them, it is unknown which streams had the earlier ones.
+         */
+        long takeTrimmed(List<Position> trimmed) {
+            long through = known;
+            for (Position last : trimmed) {
+                if (last.stamp() > known) {
+                    add(last);
+                    through = Math.max(through, last.stamp());
+                }
+            }
+            Layout layout = feed.layoutAt(through);
+            if (through > known && layout.since() > known) {
+                floor = LATER.apply(floor, Position.endOf(layout.since()));
+            }
+            return through;
+        }
+
+        void take(Piece piece) {
+            hasNews = true;
+            for (Piece wanted : filter.apply(List.of(piece))) {
+                for (RunIndex run = wanted.runIndex(); run.next(); ) {
+                    add(new Position(run.stamp(), run.partition(), run.lastSequence()));
+                }
+            }
+        }
+
+        TrimNote toNote(int recoveries, long through) {
+            return new TrimNote(
+                    feed.identity(),
+                    recoveries,
+                    feed.layoutAt(through + 1).version(),
+                    through,
+                    floor,
+                    lasts.entrySet().stream()
+                            .map(last -> new LastChange(last.getKey(), last.getValue()))
+                            .toList());
+        }
+
+        private void add(Position change) {
+            lasts.merge(feed.streamOf(change.partition(), change.stamp()), change, LATER);
+        }
+    }
+}

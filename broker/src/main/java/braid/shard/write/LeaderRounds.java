@@ -1,0 +1,159 @@
+package braid.shard.write;
+
+import braid.link.Futures;
+import braid.link.Gather;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.Dates;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Written;
+import braid.shard.DropNotes;
+import braid.shard.Shard;
+import braid.shard.time.StampClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the leaders on one node share: the moment at which they propose, which comes when all proxies have been heard, the
+ * stamp of that moment, and their answers.
+ */
+public final class LeaderRounds {
+    /** So many rounds may be encoded at once, which lets one busy shard use as many cores. */
+    private static final int MOST_ROUNDS = 8;
+
+    private record Round(Map<Proposer, PendingEntry> drafts, CompletableFuture<?> encoded) {}
+
+    final WriteGate gate;
+    public final StampClock clock;
+    final BlockFormats formats;
+
+    final NodeContext context;
+    private final Gather gather;
+
+    private final Set<Proposer> due = new LinkedHashSet<>();
+    private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
+
+    /** The rounds that are being encoded, oldest first. */
+    private final ArrayDeque<Round> encoding = new ArrayDeque<>();
+
+    private boolean flushAfterEncoding;
+
+    public LeaderRounds(NodeContext context) {
+        this.context = context;
+        this.clock = new StampClock(context);
+        this.formats = new BlockFormats(context.loop(), context.config().tuning(), context::tickMicros);
+        this.gate = WriteGate.of(context);
+        this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
+    }
+
+    /** Flushes a proposer along with what the other proxies bring. */
+    void flushAfterProxies(Proposer proposer, Link proxy) {
+        due.add(proposer);
+        gather.heard(proxy);
+        if (gather.hasOneSource()) {
+            gather.flushSoon(); // That proxy keeps to a budget of its own.
+        }
+    }
+
+    /** Flushes a proposer that has enough for an entry. */
+    void flushNow(Proposer proposer) {
+        due.add(proposer);
+        gather.flushSoon();
+    }
+
+    BatchValidator admission(Shard shard) {
+        return new BatchValidator(
+                context.catalog().tables(),
+                context.catalog().shardMap().range(shard.id()),
+                context.catalog().droppedTables(),
+                DropNotes.aheadOf(context.catalog(), shard));
+    }
+
+    /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
+    void flushSoon(Proposer proposer) {
+        due.add(proposer);
+        if (!gather.isPending()) {
+            gather.flushSoon();
+        }
+    }
+
+    /**
+     * Returns the stamp of the end of the present tick. Leaders that propose in one tick then use one stamp, and a
+     * merger can emit their changes without asking any of them to close.
+     */
+    long tickStamp() {
+        long tick = context.tickMicros();
+        Dates dates = context.catalog().dates();
+        return Math.max(dates.lastBoundary() + 1, dates.presentStampAt((clock.micros() / tick + 1) * tick / 1000));
+    }
+
+    public void answer(Link proxy, Ack ack) {
+        if (answers.isEmpty()) {
+            context.loop().execute(this::sendAnswers);
+        }
+        answers.computeIfAbsent(proxy, key -> new ArrayList<>()).add(ack);
+    }
+
+    public BraidException notLeader(int shard) {
+        return new BraidException(
+                ErrorCode.NOT_LEADER, "Node " + context.self() + " does not lead shard " + shard + ".", 10);
+    }
+
+    private void flush() {
+        if (!encoding.isEmpty() && !mayOverlap()) {
+            flushAfterEncoding = true;
+            return;
+        }
+        List<Proposer> proposers = List.copyOf(due);
+        due.clear();
+        Map<Proposer, PendingEntry> drafts = new LinkedHashMap<>();
+        List<CompletableFuture<PendingEntry>> jobs = new ArrayList<>();
+        for (Proposer proposer : proposers) {
+            PendingEntry draft = proposer.draft();
+            if (draft == null) {
+                continue;
+            }
+            drafts.put(proposer, draft);
+            if (draft.isQuickToEncode()) {
+                draft.encode();
+            } else {
+                jobs.add(context.host().calculator().submit(draft::encode));
+            }
+        }
+        Round round = new Round(drafts, Futures.all(jobs));
+        encoding.add(round);
+        Futures.whenDone(context.loop(), round.encoded, all -> propose(), context.loop()::fail);
+    }
+
+    /** Only a shard that fills whole entries gains by it. Otherwise it is better to wait, and make fewer entries. */
+    private boolean mayOverlap() {
+        int full = context.config().tuning().windowBytes();
+        return encoding.size() < MOST_ROUNDS
+                && (encoding.getLast().drafts.values().stream().anyMatch(draft -> draft.bytes >= full)
+                        || due.stream().anyMatch(proposer -> proposer.gatheredBytes() >= full));
+    }
+
+    /** Proposes the rounds in order, and the entries of each together, so that they share their messages and their sync. */
+    private void propose() {
+        while (!encoding.isEmpty() && encoding.element().encoded.isDone()) {
+            encoding.remove().drafts.forEach(Proposer::propose);
+        }
+        if (flushAfterEncoding) {
+            flushAfterEncoding = false;
+            gather.flushSoon();
+        }
+    }
+
+    private void sendAnswers() {
+        answers.forEach((proxy, acks) -> proxy.send(new Written(acks)));
+        answers.clear();
+    }
+}

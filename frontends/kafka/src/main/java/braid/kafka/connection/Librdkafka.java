@@ -1,0 +1,19 @@
+package braid.kafka.connection;
+
+import java.util.Locale;
+import java.util.Set;
+
+/** Knows librdkafka under the names of the programs that are built on it. Nothing but its greeting tells it from other clients. */
+public final class Librdkafka {
+    private static final Set<String> PROGRAMS = Set.of("clickhouse", "karafka", "waterdrop");
+
+    private Librdkafka() {}
+
+    public static boolean isNamedBy(String software, String version) {
+        String name = software.toLowerCase(Locale.ROOT);
+        return name.contains("rdkafka")
+                || version.contains("rdkafka")
+                || name.startsWith("confluent-kafka-")
+                || PROGRAMS.contains(name);
+    }
+}
