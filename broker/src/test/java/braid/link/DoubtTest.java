@@ -37,7 +37,7 @@ final class DoubtTest {
 
     @ParameterizedTest
     @EnumSource(names = {"OUT", "BOTH"})
-    void soIsACutInOneDirection(Traffic traffic) throws IOException {
+    void aCutInOneDirectionIsNoticedWithinAThirdOfASecond(Traffic traffic) throws IOException {
         connect(traffic);
         world.network().cutOneWay("client", "server");
         world.runFor(500_000);

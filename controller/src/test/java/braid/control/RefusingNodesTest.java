@@ -27,7 +27,7 @@ class RefusingNodesTest {
 
     @ParameterizedTest
     @EnumSource(names = {"OVERLOADED", "UNAVAILABLE"})
-    void norNodesThatTurnClientsAway(ErrorCode code) {
+    void noRecoveryOverrulesNodesThatTurnClientsAway(ErrorCode code) {
         for (int node = 1; node < 3; node++) {
             Links links = cluster.node(node).context().peers().links();
             links.checkGreetings((link, other) -> {

@@ -42,7 +42,7 @@ class FloodTest {
     }
 
     @Test
-    void norDoChangesOfTheCatalog() {
+    void changesOfTheCatalogDoNotKeepOutALowerRetention() {
         flood(new DrainNode(1, 77, true), 5_000);
         assertLowersRetention();
     }
@@ -55,7 +55,7 @@ class FloodTest {
     }
 
     @Test
-    void norDoQuestionsThatAShardIsSlowToAnswer() {
+    void questionsThatAShardIsSlowToAnswerDoNotKeepOutASeekOrADrop() {
         rig.world.await(operator.groups().checkpoints(GROUP, Rig.FEED, Start.earliest()));
         String far = Stream.iterate("far", name -> name + "r")
                 .filter(name -> rig.leadingShardOf(name).replica().leader() != 0)

@@ -69,7 +69,7 @@ class TopicDoctorTest {
     }
 
     @Test
-    void soAreTablesThatArePartitionedByPrefix() {
+    void tablesThatArePartitionedByPrefixAreNamedOnlyBesideAHashedOne() {
         Feed one = feedOf(Table.create(1, "one", 100, "/", SHARDS, 4), 4);
         Feed other = feedOf(Table.create(2, "other", 4096, "/", SHARDS, 4), 4);
         assertThat(TopicDoctor.examine(List.of(one, other))).isEmpty();

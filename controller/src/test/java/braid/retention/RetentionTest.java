@@ -44,7 +44,7 @@ class RetentionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoAllClocksTogether(boolean restarting) {
+    void allClocksThatLeapAheadTogetherDeleteNothing(boolean restarting) {
         ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
         replicaSet.write(20);
         replicaSet.runFor(15);
@@ -60,7 +60,7 @@ class RetentionTest {
     }
 
     @Test
-    void norDoTheyOnNodesThatHaveNoSavedRunningTime() {
+    void clocksThatLeapAheadDeleteNothingOnNodesThatHaveNoSavedRunningTime() {
         ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
         replicaSet.write(20);
         replicaSet.runFor(15);

@@ -23,7 +23,7 @@ class CopiedAgeTest {
     }
 
     @Test
-    void norDoesRebuildingOneWhileAnotherIsDown() {
+    void rebuildingOneReplicaWhileAnotherIsDownDoesNotMakeHistoryLastLonger() {
         replicaSet.write(50);
         replicaSet.runFor(50);
         int leader = replicaSet.leader();

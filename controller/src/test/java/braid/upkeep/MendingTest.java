@@ -37,7 +37,7 @@ class MendingTest {
     }
 
     @Test
-    void soDoReplicasThatHaveAllLostAFilesEnding() throws IOException {
+    void replicasThatHaveAllLostAFilesEndingMendEachOther() throws IOException {
         writeAndStop();
         for (int node : ReplicaSet.NODES) {
             cutShort(node, replicaSet.files(node).get(2), 10);

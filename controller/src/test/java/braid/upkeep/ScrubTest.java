@@ -34,7 +34,7 @@ class ScrubTest {
     }
 
     @Test
-    void soIsAllThatARestartedNodeHasWithoutNewWrites() throws IOException {
+    void allThatARestartedNodeHasIsCheckedBeforeItIsTrimmedWithoutNewWrites() throws IOException {
         ReplicaSet replicaSet = new ReplicaSet(Duration.ofSeconds(200), 0);
         replicaSet.write(600);
         replicaSet.runFor(3);

@@ -34,7 +34,7 @@ class RejoiningReplicaTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norIfAVoterAnswersThatHasBeenCutOffSinceThatTime(boolean keepsTombstone) {
+    void itElectsNoOldDiskThoughAVoterAnswersThatHasBeenCutOffSinceThatDisksTime(boolean keepsTombstone) {
         cluster.isolate(C);
         cluster.await(() ->
                 cluster.history(0).members().equals(new Members(List.of(A, B, C), List.of(), List.of(C), List.of())));
@@ -44,7 +44,7 @@ class RejoiningReplicaTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norIfItHasCopiedTheLogUpToThatTime(boolean keepsTombstone) {
+    void itElectsNoOldDiskThoughItHasCopiedTheLogUpToThatDisksTime(boolean keepsTombstone) {
         cluster.moveTo(A, B);
         cluster.replicas(C).remove(0);
         cluster.writeMany(cluster.checkpointEvery * 2);

@@ -40,7 +40,7 @@ class HistoryTest {
     }
 
     @Test
-    void norDoesALiveReaderWhosePartitionWasQuietForManyWindows() {
+    void aLiveReaderWhosePartitionWasQuietForManyWindowsNeverTouchesTheDisk() {
         Position after = Position.endOf(shard.write(QUIET));
         shard.writeWindows(10, BUSY);
         shard.write(QUIET);

@@ -80,7 +80,7 @@ public class ClusterRetentionTest {
     }
 
     @Test
-    void butOneRunningNodeWithTheOldFileLetsTheTrimsGoOn() {
+    void oneRunningNodeWithTheOldFileLetsTheTrimsGoOn() {
         Policy minute = new Policy(Duration.ofMinutes(1), 0, MINUTES);
         form(cluster, minute, minute, minute);
 

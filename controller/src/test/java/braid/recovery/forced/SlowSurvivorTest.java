@@ -42,7 +42,7 @@ class SlowSurvivorTest {
     }
 
     @Test
-    void norDoesAWholeReplicaSetWhileTheCatalogIsDown() {
+    void aGivenUpReplicaSetAcknowledgesNothingThatTheFeedLacksWhileTheCatalogIsDown() {
         found(9);
         cluster.kill(3, 4, 5);
         recover();
@@ -57,7 +57,7 @@ class SlowSurvivorTest {
     }
 
     @Test
-    void norDoNodesThatWerePaused() {
+    void givenUpNodesThatWerePausedAcknowledgeNothingThatTheFeedLacks() {
         found(3);
         IntStream.of(0, 1).forEach(node -> cluster.host(node).pause());
         recover();
@@ -70,7 +70,7 @@ class SlowSurvivorTest {
     }
 
     @Test
-    void norDoesAnOnlyVoterThatWasPaused() {
+    void aGivenUpOnlyVoterThatWasPausedLosesNoWrite() {
         leaveOnlyNodeZero();
 
         assertItLosesNoWriteAfterAPause();
@@ -78,7 +78,7 @@ class SlowSurvivorTest {
 
     /** Before the second pause node 2 was down, and node 1 had yet to be found silent. */
     @Test
-    void evenIfThePauseCameWhileItWasAskingAround() {
+    void aGivenUpOnlyVoterThatWasPausedWhileAskingAroundLosesNoWrite() {
         leaveOnlyNodeZero();
         cluster.world.network().isolate("db1");
         cluster.host(0).pause();
@@ -109,7 +109,7 @@ class SlowSurvivorTest {
     }
 
     @Test
-    void norDoNodesThatWereCutFromEachOtherToo() {
+    void givenUpNodesThatWereCutFromEachOtherAcknowledgeNothingThatTheFeedLacks() {
         found(3);
         List.of("db0", "db1").forEach(cluster.world.network()::isolate);
         recover();

@@ -46,7 +46,7 @@ class OtherHistoryTest {
     }
 
     @Test
-    void andThatOfANodeWhichRanOnAnotherAtTheAnnouncement() {
+    void anAnnouncementShutsOutTheNewerFolderOfANodeWhichThenRanOnAnother() {
         runOn();
         SimDisk.Image newer = cluster.host(2).disk().copy();
         putBack(0, 1, 2);
@@ -71,7 +71,7 @@ class OtherHistoryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
-    void orRunsBeforeTheAnnouncement(int startsSinceTheBackup) {
+    void aNewerFolderIsRefusedThoughItRunsBeforeTheAnnouncement(int startsSinceTheBackup) {
         IntStream.range(0, startsSinceTheBackup).forEach(start -> runOn());
         putBack(0, 1);
         start(0, 1);
@@ -84,7 +84,7 @@ class OtherHistoryTest {
 
     @ParameterizedTest
     @CsvSource({"1, false", "4, false", "1, true", "4, true"})
-    void orNobodyNamesTheRollback(int startsSinceTheBackup, boolean allStartTogether) {
+    void aNewerFolderIsRefusedThoughNobodyNamesTheRollback(int startsSinceTheBackup, boolean allStartTogether) {
         IntStream.range(0, startsSinceTheBackup).forEach(start -> runOn());
         IntStream.of(0, 1).forEach(node -> cluster.host(node).disk().restore(backup.get(node)));
         start(0, 1);
@@ -128,7 +128,7 @@ class OtherHistoryTest {
     }
 
     @Test
-    void alsoIfAllStartTogether() {
+    void aSecondRestoreOfOneNameShutsOutTheFirstIfAllStartTogether() {
         restore(0, 1, 2);
         runOn();
         restore(0, 1);

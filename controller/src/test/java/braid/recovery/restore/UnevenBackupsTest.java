@@ -65,7 +65,7 @@ class UnevenBackupsTest {
 
     /** The last node has no replica of the catalog, whose log is short. */
     @Test
-    void alsoIfCheckpointsCoverTheirStart() {
+    void anOnlyBackupStopsBeforeItHelpsNewerFoldersWhoseStartCheckpointsCover() {
         TestCluster six = TestCluster.of(6);
         int[] all = IntStream.range(0, 6).toArray();
         six.await(six.admin.createTable("orders", 48));

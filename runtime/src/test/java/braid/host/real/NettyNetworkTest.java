@@ -205,7 +205,7 @@ final class NettyNetworkTest {
     }
 
     @Test
-    void soDoesASenderThatNeverAsksWithinOneTurn() throws Exception {
+    void aSenderThatNeverAsksWithinOneTurnCostsBoundedMemory() throws Exception {
         Connection connection = connect(port);
         Envelope megabyte = text(1 << 20);
         loop.execute(() -> Collections.nCopies(2 * (ConnectionOutput.MAX_BACKLOG_BYTES >> 20), megabyte)

@@ -144,7 +144,7 @@ class FuzzTest extends SmallHeapFixture {
     }
 
     @Test
-    void norDoesAClientThatHangsUpInTheMiddleOfARequest() throws Exception {
+    void aKafkaClientThatHangsUpInTheMiddleOfARequestStopsNoNode() throws Exception {
         inParallel((mutator, node) -> {
             byte[] join = new KafkaRequests(mutator, TABLE, List.of("hasty")).make(ApiKeys.JOIN_GROUP, (short) 3);
             byte[] post = ("POST /v1/tables/orders/changes HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n"

@@ -120,7 +120,7 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void soIsOneThatTookItsStreamsAtOnce() {
+    void aSuccessorThatTookACrashedWorkersStreamsAtOnceIsTold() {
         start(6, 2, 20, 2);
         SimNode survivor = processWhatWillBeLost(join(options(3_600)));
         machine.crash();
@@ -130,7 +130,7 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void soIsTheSuccessorOfOneThatClosedWithABatchInHand() {
+    void theSuccessorOfAWorkerThatClosedWithABatchInHandIsTold() {
         start(6, 2, 20, 2);
         GroupWorker worker = join(options(2));
         http.loseAllBut(processWhatWillBeLost(worker));
@@ -141,7 +141,7 @@ final class AbandonedWorkTest extends Story {
 
     /** The refusal of a leave is only logged. */
     @Test
-    void soIsTheSuccessorOfOneThatClosedJustAfterARestore() {
+    void theSuccessorOfAWorkerThatClosedJustAfterARestoreIsTold() {
         start(3, 2, 20, 2);
         GroupWorker worker = join(GroupOptions.of(http.group, "changes").startingAt(Start.earliest()));
         var backup = backUp();
@@ -170,7 +170,7 @@ final class AbandonedWorkTest extends Story {
 
     /** After a restart, a replica does not know that its last entry was committed. */
     @Test
-    void norIfTheShardWasIdleSinceAndItsSurvivorHasRestarted() {
+    void anEarlierCrashStopsNobodyIfTheShardWasIdleSinceAndItsSurvivorHasRestarted() {
         start(6, 2, 20, 2);
         join(options(2));
         machine.crash();
@@ -186,7 +186,7 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void norDoesOneThatLeftDuringTheOutageWithAllDone() {
+    void aWorkerThatLeftDuringTheOutageWithAllDoneStopsNobody() {
         start(6, 2, 20, 2);
         GroupWorker worker = join(GroupOptions.of(http.group, "changes").startingAt(Start.earliest()));
         http.put(1, "kept");
@@ -200,7 +200,7 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void norDoesTheCrashOfAnIdleWorkerThatHadOutlivedTheRecovery() {
+    void theCrashOfAnIdleWorkerThatHadOutlivedTheRecoveryStopsNobody() {
         start(6, 2, 20, 2);
         GroupWorker worker = join(options(2));
         worker.onReady(() -> poll(worker));
@@ -216,7 +216,7 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void norDoesAWorkerWhoseSessionEndsAfterItsGroupWasResumed() {
+    void aWorkerWhoseSessionEndsAfterItsGroupWasResumedStopsNobody() {
         start(6, 2, 20, 2);
         String group = LostGroupsTest.groupIn(1, "team");
         String join = "POST /v1/groups/" + group + "/workers";

@@ -34,7 +34,7 @@ class EarliestTest extends Story {
     }
 
     @Test
-    void norIsOneWhoseShardsChangeTheirLeaders() {
+    void aReaderWhoseShardsChangeTheirLeadersIsNotOvertakenByTheSizeLimit() {
         startAtTheSizeLimit();
         GroupOptions options = GroupOptions.of("search", "changes");
         world.await(cluster.operator.groups().checkpoints("search", "changes", Start.earliest()));
@@ -66,7 +66,7 @@ class EarliestTest extends Story {
     }
 
     @Test
-    void norIsANewGroup() {
+    void aNewGroupIsNotOvertakenByTheSizeLimit() {
         startAtTheSizeLimit();
         GroupWorker worker = join(GroupOptions.of("search", "changes").startingAt(Start.earliest()));
         pass(4);
@@ -87,7 +87,7 @@ class EarliestTest extends Story {
     }
 
     @Test
-    void soHaveTheWorkersOfAGroupThatWasMovedToEarliest() {
+    void theWorkersOfAGroupThatWasMovedToEarliestHaveAHundredthOfTheRetention() {
         startAtTheRetention();
         world.await(cluster.operator.groups().checkpoints("search", "changes", Start.latest()));
         world.await(cluster.operator.groups().seek("search", Start.earliest()));

@@ -59,7 +59,7 @@ class ExpiryTest extends Story {
     }
 
     @Test
-    void norDoesALaterChangeOfAPartitionThatHasLeft() {
+    void aLaterChangeOfAPartitionThatHasLeftExpiresNoCursor() {
         String leaver = keyOfStream(0);
         Cursor tooEarly = readToEnd(reader(0)).lastCursor();
         save(leaver);
@@ -78,7 +78,7 @@ class ExpiryTest extends Story {
     /** After some seconds the changes are in a file. Before that, the full disks keep them in memory. */
     @ParameterizedTest
     @ValueSource(ints = {0, 5})
-    void norIfItIsTrimmedOnFullDisks(int secondsUntilFull) {
+    void aLaterChangeOfAPartitionThatHasLeftExpiresNoCursorIfItIsTrimmedOnFullDisks(int secondsUntilFull) {
         String leaver = keyOfStream(0);
         Cursor tooEarly = readToEnd(reader(0)).lastCursor();
         save(leaver);

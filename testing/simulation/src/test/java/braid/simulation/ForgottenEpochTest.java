@@ -44,7 +44,7 @@ class ForgottenEpochTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {270, 4_200})
-    void soIsOneWhoseChangesWereLostInARollbackThatNobodyNames(int terms) {
+    void aCursorWhoseChangesWereLostInAnUnnamedRollbackIsRefusedAfterManyTermsAndATrim(int terms) {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 5, 1);
         world.await(cluster.operator.admin().createTable("prices", 1));
         var snapshot = backUp();

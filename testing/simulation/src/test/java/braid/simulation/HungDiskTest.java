@@ -54,7 +54,7 @@ class HungDiskTest extends Story {
     }
 
     @Test
-    void soDoesOneWhoseDiskStaysFull() {
+    void aNodeWhoseDiskStaysFullKeepsWithinItsHeapAndCatchesUp() {
         SimNode full = followerOf(0);
         full.host.disk().fill(0);
 

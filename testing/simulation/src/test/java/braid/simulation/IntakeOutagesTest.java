@@ -54,7 +54,7 @@ final class IntakeOutagesTest extends Story {
     }
 
     @Test
-    void norDoesOneWhoseIntakeWasCutOff() {
+    void aBatchWhoseIntakeWasCutOffDoesNotLandOverANewerWrite() {
         failInACut(OTHER);
 
         assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer");
@@ -106,7 +106,7 @@ final class IntakeOutagesTest extends Story {
     }
 
     @Test
-    void norDoAnotherProducersRecordsWithoutAKey() {
+    void anotherProducersRecordsWithoutAKeyDoNotWaitForABatchThatWentDown() {
         var events = cluster.createTable("events", 2, "", 2);
         int partition = events.foundingShardOf(0) == OTHER ? 0 : 1;
         var plain = new HandProducer(
@@ -202,7 +202,7 @@ final class IntakeOutagesTest extends Story {
     }
 
     @Test
-    void alsoInANewEpoch() {
+    void aRetryInANewEpochIsSavedOnce() {
         failInAnOutage(() -> send(0, 2, "retried", OTHER));
 
         assertThat(world.await(send(1, 0, "retried", OTHER))).isTrue();
@@ -271,7 +271,7 @@ final class IntakeOutagesTest extends Story {
     }
 
     @Test
-    void norDoesACopyThatComesWhileTheFetchedPartIsBeingCommitted() {
+    void aCopyThatComesWhileTheFetchedPartIsBeingCommittedSavesNoPartTwice() {
         SimNode leader = leaderOf(OTHER);
         cluster.votersOf(OTHER).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(30)));
         network.intercept((from, to, envelope, wire) -> {
@@ -304,7 +304,7 @@ final class IntakeOutagesTest extends Story {
     }
 
     @Test
-    void andThoseThatAnEarlierReleaseNamedInSuchDigits() {
+    void aLeaderRemovesTheRoundsThatAnEarlierReleaseNamedInOtherDigits() {
         assertThat(world.await(send(0, 2, "third", OTHER))).isTrue();
         Register round = storedRounds().get(0);
         String key = String.format(

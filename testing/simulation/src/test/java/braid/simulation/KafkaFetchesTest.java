@@ -108,7 +108,7 @@ final class KafkaFetchesTest extends Story {
 
     /** It has the name that kcat has. */
     @Test
-    void soIsNodeRdkafka() {
+    void nodeRdkafkaIsRefusedOffsetsThatItWouldRound() {
         beginAboveTheNumbersOfJavaScript();
 
         assertThat(errorAt(0, "librdkafka")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);

@@ -126,7 +126,7 @@ final class KafkaFloodTest extends Story {
     }
 
     @Test
-    void andAreSavedOnceWhenItIsBack() {
+    void writesThatWaitForAShardAreSavedOnceWhenItIsBack() {
         List<Client> flood = floodAShardWithoutAMajority(20, 1, -1, LARGE_BYTES);
         assertThat(isAWriteToAHealthyShardSaved()).isTrue();
         await(() -> flood.stream().allMatch(each -> each.closed || each.isAnswered()));

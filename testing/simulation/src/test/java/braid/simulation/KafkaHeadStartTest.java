@@ -84,7 +84,7 @@ final class KafkaHeadStartTest extends Story {
     }
 
     @Test
-    void soDoesOneThatHasYetToHearWhatHasPassedRetention() {
+    void leaderThatHasYetToHearWhatHasPassedRetentionStopsTheMember() {
         readWhileTheRecordsLapse();
         assertThat(earliest()).isEqualTo(10);
 
@@ -102,14 +102,14 @@ final class KafkaHeadStartTest extends Story {
     }
 
     @Test
-    void soDoesOneWhoseBeginningLiesBeforeTheLastLeaders() {
+    void leaderWhoseBeginningLiesBeforeTheLastLeadersStopsTheMember() {
         skipAndFailOverToAnEarlierBeginning();
 
         assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
     @Test
-    void alsoIfAClientOfTheSameNameIsThenGivenTheEarlierBeginning() {
+    void memberIsStoppedThoughAClientOfTheSameNameIsThenGivenTheEarlierBeginning() {
         skipAndFailOverToAnEarlierBeginning();
         assertThat(earliest()).isZero();
 
@@ -117,7 +117,7 @@ final class KafkaHeadStartTest extends Story {
     }
 
     @Test
-    void butAMemberThatJoinsAfterwardsReadsFromThere() {
+    void memberThatJoinsAfterTheFailoverReadsFromTheEarlierBeginning() {
         skipAndFailOverToAnEarlierBeginning();
         var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(member);
         assertThat(call(leave, 1, LeaveGroupResponseData.class).errorCode()).isZero();

@@ -116,7 +116,7 @@ final class KafkaMembersTest extends Story {
 
     /** The old one's machine has died, so its connection seems open. */
     @Test
-    void norDoesOneThatWasHeldUpInTheCoordinator() {
+    void anOldJoinThatWasHeldUpInTheCoordinatorFencesNoStaticMember() {
         var old = new SimKafkaClient(cluster, cluster.newHost("old"));
         List<Runnable> held = new ArrayList<>();
         network.intercept((from, to, envelope, wire) -> {
@@ -140,7 +140,7 @@ final class KafkaMembersTest extends Story {
     /** Its machine dies with either request of its join on the way, so nothing closes the connection. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesOneThatArrivesAfterItsOwnOnAnOpenConnection(boolean hasItsId) {
+    void anOldJoinThatArrivesAfterTheNewOneOnAnOpenConnectionFencesNoStaticMember(boolean hasItsId) {
         var old = new SimKafkaClient(cluster, cluster.newHost("old"));
         assertThat(syncAsStatic(world.await(sendStaticJoin(old, "any")))).isEqualTo(Errors.NONE);
         String id = hasItsId ? offerTo(old) : "";
@@ -167,7 +167,7 @@ final class KafkaMembersTest extends Story {
 
     /** So librdkafka commits after its own session has timed out, and it takes a fence for final. */
     @Test
-    void norIsOneThatHasForgottenItsId() {
+    void aStaticMemberThatHasForgottenItsIdIsNotFenced() {
         JoinGroupResponseData member = joinAsStatic("any");
         assertThat(syncAsStatic(member)).isEqualTo(Errors.NONE);
 

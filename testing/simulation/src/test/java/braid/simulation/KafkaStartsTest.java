@@ -180,7 +180,7 @@ final class KafkaStartsTest extends KafkaGroupStory {
     }
 
     @Test
-    void soDoesOneWhoseOwnNodeHasDiedToo() {
+    void memberCommitsWhatItHasFetchedThoughNoReplicaIsLeftAndItsOwnNodeHasDied() {
         fetchFiveAndLoseAllReplicas("apache-kafka-java", this::restartNeighbour);
 
         assertThat(tryCommit(TOPIC, "", 0, 6)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
@@ -261,7 +261,7 @@ final class KafkaStartsTest extends KafkaGroupStory {
     }
 
     @Test
-    void norDoesItOnceRecordsBeforeItHaveExpired() {
+    void offsetStoredBeyondTheEndSkipsNothingOnceRecordsBeforeItHaveExpired() {
         start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
         connect();
         save(4, i -> keyOfStream(i % 2));
@@ -483,7 +483,7 @@ final class KafkaStartsTest extends KafkaGroupStory {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesItIfItIsDownAgainWhenTheGroupAsks(boolean joinsAgain) {
+    void shardThatWasSilentAtTheJoinHidesNoRecordsIfItIsDownAgainWhenTheGroupAsks(boolean joinsAgain) {
         start(6, SHARDS, 20, 2);
         connect();
         stallSecondPartition();

@@ -30,7 +30,7 @@ final class LateKafkaWritesTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 125, 250, 375})
-    void soDoesOneThatWaitedForRoomOnDisks(int delayMillis) {
+    void aPartThatWaitedForRoomOnDisksGoesFirst(int delayMillis) {
         start(6, 2, 20, 1);
         List<SimNode> full = cluster.votersOf(1);
 

@@ -312,7 +312,7 @@ final class LateWritesTest extends Story {
 
     @ParameterizedTest
     @EnumSource(names = {"HTTP", "KAFKA"})
-    void norIsItAcknowledgedByANodeThatHasNotHeardOfTheRecovery(Way way) {
+    void aPartlyLostWriteIsNotAcknowledgedByANodeThatHasNotHeardOfTheRecovery(Way way) {
         startCluster(9, 3);
         Client client = clientThatHasWritten(way, 6);
         network.isolate(node(5).name());

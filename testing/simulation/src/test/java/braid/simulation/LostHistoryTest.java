@@ -127,7 +127,7 @@ class LostHistoryTest extends Story {
 
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void soIsOneThatHasLongBeenQuietOnThatShard(boolean writesElsewhere, boolean recovered) {
+    void aWriterThatHasLongBeenQuietOnAShardIsToldOfItsLoss(boolean writesElsewhere, boolean recovered) {
         put(client, "kept");
         List<SimDisk.Image> backup = backUp();
         pass(5);
@@ -224,7 +224,7 @@ class LostHistoryTest extends Story {
     }
 
     @Test
-    void norDoTheyGetKafkaOffsetsThatOtherRecordsHad() {
+    void aDeposedLeadersUncommittedEntriesGetNoKafkaOffsetsThatOtherRecordsHad() {
         put(client, "kept");
         pass(1);
         SimNode deposed = leaderOf(1);

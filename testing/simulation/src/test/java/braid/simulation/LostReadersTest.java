@@ -31,7 +31,7 @@ final class LostReadersTest extends Story {
 
     /** It is back with its shard before it has heard from the catalog, and is the only node that the reader reaches. */
     @Test
-    void norFromANodeThatWasCutOffDuringTheRecovery() {
+    void aReaderOfLostChangesGetsNoNewerOnesFromANodeThatWasCutOffDuringTheRecovery() {
         LostRead read = new LostRead(this);
         read.stop();
         SimNode late = leaderOf(2);

@@ -30,7 +30,7 @@ final class MoveAfterADeathTest extends Story {
     }
 
     @Test
-    void alsoIfBothOtherReplicasHaveMoved() {
+    void aNodeMayCrashAfterADeathThoughBothOtherReplicasHaveMoved() {
         start(5, 1, 20, 1);
         List<SimNode> voters = cluster.votersOf(0);
         SimNode dead = voters.get(1);

@@ -31,7 +31,7 @@ class NewAddressesTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void soDoesAWriter(int last) {
+    void aWriterGoesOnWhicheverNodeMovesLast(int last) {
         start(3, 1, 30, 1);
         save("before");
 

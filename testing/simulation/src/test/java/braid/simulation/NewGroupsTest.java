@@ -43,7 +43,7 @@ final class NewGroupsTest extends Story {
     }
 
     @Test
-    void soDoesOneWithoutWorkers() {
+    void aGroupWithoutWorkersStartsAfterAStampDuringAnOutage() {
         Start start = startBeforeAnOutage();
 
         assertThat(world.await(client.groups().checkpoints(besideTheOutage, "changes", start)))
@@ -82,7 +82,7 @@ final class NewGroupsTest extends Story {
     }
 
     @Test
-    void soIsOneThatAsksForALaterStartThanTheDroppedGroups() {
+    void aWorkerThatAsksForALaterStartThanTheDroppedGroupsIsToldOfALostDrop() {
         Start between = Start.at(writeTwice());
         assertThat(workOnce(own(Start.earliest()))).containsExactly("older", "newer");
 
@@ -97,7 +97,7 @@ final class NewGroupsTest extends Story {
     }
 
     @Test
-    void soIsOneThatNamesNoStart() {
+    void aWorkerThatNamesNoStartIsToldOfALostDrop() {
         assertThat(workOnce(own(Start.at(writeTwice())))).containsExactly("newer");
 
         lose(() -> {
@@ -110,7 +110,7 @@ final class NewGroupsTest extends Story {
 
     /** Its start is then the last safe point, and the lost group's may have been an earlier one. */
     @Test
-    void soIsOneWhoseWholeGroupWasLost() {
+    void aWorkerWhoseWholeGroupWasLostIsTold() {
         Start between = Start.at(writeTwice());
         lose(() -> workOnce(own(between)));
         world.await(client.writer().put(feed, "newest", "value"));

@@ -26,7 +26,7 @@ final class OldFolderTest extends Story {
     }
 
     @Test
-    void orOnceItIsGivenAnEmptyFolder() {
+    void aNodeFromBeforeTheClusterFormedRejoinsOnceItIsGivenAnEmptyFolder() {
         rollBackAfterTheOtherFoundersDie(copyBeforeTheClusterForms());
         node(2).restart();
         pass(5);
@@ -55,7 +55,7 @@ final class OldFolderTest extends Story {
     }
 
     @Test
-    void alsoIfItIsCutOffAsItStarts() {
+    void aFolderFromBeforeTheClusterGrewRejoinsThoughItIsCutOffAsItStarts() {
         rollBackAfterTheOtherFoundersDie(copyBeforeTheClusterGrows());
         cutFromPeers(node(2));
         node(2).restart();

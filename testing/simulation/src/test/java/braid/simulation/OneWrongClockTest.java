@@ -106,7 +106,7 @@ class OneWrongClockTest extends Story {
     }
 
     @Test
-    void soDoANewGroupAndASeek() {
+    void aNewGroupAndASeekAtAPastTimeGiveAllThatASlowLeaderSavesLater() {
         startWithASlowLeader();
         Groups groups = cluster.operator.groups();
         Start past = Start.at(now().minusSeconds(1));

@@ -41,7 +41,7 @@ final class PlainProducersTest extends Story {
     }
 
     @Test
-    void soAreThoseAroundOneForAMissingTopic() {
+    void withoutAcksTheWritesAroundOneForAMissingTopicAreSaved() {
         for (String topic : List.of("events", "missing", "events")) {
             var unused = producer.send(0, to(topic, 0, plain(record(1, "key", "value"))));
         }
@@ -58,7 +58,7 @@ final class PlainProducersTest extends Story {
     }
 
     @Test
-    void alsoIfOtherProducersOfItsNameHaveBegunElsewhere() {
+    void withoutAcksWhatCameInAPauseIsSavedThoughOtherProducersOfItsNameHaveBegunElsewhere() {
         writeWithoutAcksIntoAPause(() -> {
             var unused = new HandProducer(
                             cluster, producer.client.host, "", leaderOf(1).id())
@@ -72,7 +72,7 @@ final class PlainProducersTest extends Story {
     }
 
     @Test
-    void unlessItsProducerHasWrittenOnElsewhere() {
+    void withoutAcksWhatCameInAPauseIsDroppedIfItsProducerHasWrittenOnElsewhere() {
         writeWithoutAcksIntoAPause(() -> {
             var unused = new HandProducer(
                             cluster, producer.client.host, "", leaderOf(1).id())

@@ -117,7 +117,7 @@ class PruningTest extends Story {
     }
 
     @Test
-    void soDoesOneJustAfterTheLastChangeOfADroppedLayoutButNoneBeforeIt() {
+    void aCursorJustAfterTheLastChangeOfADroppedLayoutResumesButNoneBeforeIt() {
         world.await(move(visitor, 3));
         save(2, i -> visitor);
         Cursor before = readToEnd(reader(3).limit(1)).lastCursor();

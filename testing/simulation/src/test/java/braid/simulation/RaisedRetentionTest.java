@@ -34,7 +34,7 @@ class RaisedRetentionTest extends Story {
     }
 
     @Test
-    void andWhatTheOldSizeLimitWould() {
+    void nodesThatAreCutOffFromTheCatalogKeepWhatTheOldSizeLimitWouldRemove() {
         start(new Plan(6, 4, new Policy(SHORT, 60_000, Policy.DEFAULT.replaceAfter()), SMALL), 40, 1);
         cutOffFromTheCatalog();
         keepAll();
@@ -97,7 +97,7 @@ class RaisedRetentionTest extends Story {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesOneThatARestoreHasLost(boolean ofFiles) {
+    void aRaiseThatARestoreHasLostTrimsNothing(boolean ofFiles) {
         start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
         save(200, i -> keyIn(3));
         List<SimDisk.Image> backup =

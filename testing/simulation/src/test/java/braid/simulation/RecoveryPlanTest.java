@@ -77,7 +77,7 @@ final class RecoveryPlanTest extends Story {
     }
 
     @Test
-    void norInTheNextOutage() {
+    void aPlanDoesNotPassForAppliedInTheNextOutage() {
         loseNodeZeroWithAWriteThatNodeTwoLacks();
         List<Recovered> plan = world.await(ForcedRecovery.ofAll(adminAt(1)));
         List<SimNode> others = List.of(node(0), node(2));

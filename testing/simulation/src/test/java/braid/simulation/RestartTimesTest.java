@@ -27,7 +27,7 @@ final class RestartTimesTest extends Story {
     }
 
     @Test
-    void norIsAKafkaWriteThatAnIntakeHeld() {
+    void aKafkaWriteThatAnIntakeHeldIsNotDatedBeforeTheOutage() {
         start(3, 2, 20, 1);
         SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
         network.intercept((from, to, envelope, wire) -> {
@@ -61,7 +61,7 @@ final class RestartTimesTest extends Story {
     }
 
     @Test
-    void norDoesAPauseOfAllNodesBeforeTheFirstReading() {
+    void aPauseOfAllNodesBeforeTheFirstReadingDoesNotPutTheTimeBack() {
         start(3, 2, 20, 1);
         save(keyIn(0));
         Instant back = stopAllForAMinute();

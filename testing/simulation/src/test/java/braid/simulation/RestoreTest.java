@@ -57,7 +57,7 @@ final class RestoreTest extends Story {
     }
 
     @Test
-    void neitherARestartNorTheOperatorsWordRecordsItAgain() {
+    void neitherARestartNorTheOperatorsWordRecordsARestoreAgain() {
         start(3, 2, 20, 1);
         restore(backUp(), Duration.ZERO);
         long next = put(10);

@@ -212,7 +212,7 @@ final class RestoredGroupsTest extends Story {
     }
 
     @Test
-    void soIsOneThatWasFencedJustBefore() {
+    void aWorkerThatWasFencedJustBeforeARestoreIsToldOfTheLoss() {
         List<SimDisk.Image> backup = backUp();
         SimHost host = cluster.newHost("fenced");
         GroupWorker fenced = world.await(

@@ -77,7 +77,7 @@ class SlowReadersTest extends Story {
     }
 
     @Test
-    void andSoDoesItsSlowReadersCatchingUp() {
+    void slowReadersThatCatchUpOnABurstKeepWithinTheHeap() {
         burstBesideAStalledShard();
 
         readEverythingSlowly();

@@ -157,7 +157,7 @@ class SoleCopyTest extends Story {
     }
 
     @Test
-    void norDoesTheLossOfAWholePurgedJournal() throws IOException {
+    void theLossOfAWholePurgedJournalLosesNoChange() throws IOException {
         purgeAndStop();
         disk.list("journal").forEach(disk::delete);
 

@@ -25,7 +25,7 @@ final class StalledMovesTest extends Story {
     }
 
     @Test
-    void andAroundANodeThatNoLeaderReaches() {
+    void aDrainGoesAroundANodeThatNoLeaderReaches() {
         start(6, SHARDS, 48, 1);
         save(100, i -> "key" + i);
         List.of(3, 4, 5).forEach(id -> network.cut(node(id).name(), "node1"));
@@ -36,7 +36,7 @@ final class StalledMovesTest extends Story {
     }
 
     @Test
-    void andAroundADiskThatHangsDuringItsCopy() {
+    void aDrainGoesAroundADiskThatHangsDuringItsCopy() {
         start(6, SHARDS, 48, 1);
         save(100, i -> "key" + i);
         int held = node(1).node().shards().all().size();

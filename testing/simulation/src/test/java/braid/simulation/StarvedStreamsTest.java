@@ -37,7 +37,7 @@ final class StarvedStreamsTest extends Story {
     }
 
     @Test
-    void andSoItDoesIfEveryPageIsDueBeforeIt() {
+    void aStreamThatIsSlowToOpenGetsItsTurnThoughEveryPageIsDueBeforeIt() {
         start(6, 2, 20, 2);
         String read = worker.join("1h") + "&wait=100ms";
         delayOpeningsOfShardOne(1_500);

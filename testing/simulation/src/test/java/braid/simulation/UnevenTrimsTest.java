@@ -46,7 +46,7 @@ class UnevenTrimsTest extends Story {
     }
 
     @Test
-    void norFromAKafkaConsumerWhoseOffsetsCannotSkipThem() {
+    void trimmedChangesFromTheFutureHideNothingFromAKafkaConsumerWhoseOffsetsCannotSkipThem() {
         trimAChangeFromTheFuture(1);
         save(5, i -> keyIn(0));
 
@@ -224,7 +224,7 @@ class UnevenTrimsTest extends Story {
     /** With one stream the partition has two shards, and with two it has one. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes(int streams) {
+    void aKafkaConsumerWhoseRemovedChangesAllCameBeforeItsKeptOnesIsToldOfThem(int streams) {
         start(new Plan(3, 2, new Policy(Duration.ofMinutes(10), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         int partition = streams - 1;
         world.await(cluster.operator.admin().createTable("billing", 20, "", streams));
@@ -324,7 +324,7 @@ class UnevenTrimsTest extends Story {
     }
 
     @Test
-    void alsoOnceTheLimitIsLiftedAndAllNodesHaveRestarted() {
+    void kafkaIsStillRefusedFromEarliestOnceTheLimitIsLiftedAndAllNodesHaveRestarted() {
         floodOneShard();
         keep(Policy.DEFAULT.retention(), 0);
         cluster.nodes.forEach(node -> node.host.kill());

@@ -48,7 +48,7 @@ class WideRetriesTest extends Story {
 
     /** The last part is small, but shares the fate of its writer's other receipts. */
     @Test
-    void soDoesEachPartOfARequestThatTookSeveralBatches() {
+    void eachPartOfARetryThatTookSeveralBatchesGetsItsFirstAnswer() {
         startWith(Policy.DEFAULT);
         send(part(0, 0, "earlier", 1_000));
         List<Batch> parts = List.of(part(1, 0, "first", 1_000), part(1, 1, "second", 1_000), part(1, 2, "third", 1));

@@ -36,7 +36,7 @@ final class WorkersErrorsTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {15, 30})
-    void soHasAPageThatIsFullAtOnce(int delayMillis) {
+    void aPageThatIsFullAtOnceHasTheExpiryOfAStreamThatIsSlower(int delayMillis) {
         assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, delayMillis))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
@@ -81,7 +81,7 @@ final class WorkersErrorsTest extends Story {
     }
 
     @Test
-    void norIfTheBacklogSpansResizes() {
+    void anOutageDelaysNoPageOfOtherStreamsIfTheBacklogSpansResizes() {
         start(6, 2, 200, 8);
         String read = worker.join("1h") + "&limit=1";
         String twin = LostGroupsTest.groupIn(0, "java");
@@ -116,7 +116,7 @@ final class WorkersErrorsTest extends Story {
     }
 
     @Test
-    void norIfTheCatalogIsDownToo() {
+    void anOutageDelaysNoPageOfOtherStreamsIfTheCatalogIsDownToo() {
         start(6, 2, 20, 2);
         TwoStreamWorker other = new TwoStreamWorker(this, 1);
         String read = other.join("1h") + "&limit=1";

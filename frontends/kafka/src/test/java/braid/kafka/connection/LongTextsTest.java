@@ -46,7 +46,7 @@ class LongTextsTest extends ClusterFixture {
     }
 
     @Test
-    void soIsALongName() throws IOException {
+    void aLongNameIsRefusedWithItsReason() throws IOException {
         CreateTopicsRequestData create = new CreateTopicsRequestData();
         create.topics().add(new CreatableTopic().setName(LONGEST));
         var describe = new DescribeConfigsRequestData()

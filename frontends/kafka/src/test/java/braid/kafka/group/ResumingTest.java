@@ -112,7 +112,7 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
-    void andThoughThatClientIsRefusedAnotherOffsetAndSeeksAway() throws IOException {
+    void seekBeyondTheEndStaysAnErrorThoughANamesakeIsRefusedAnotherOffsetAndSeeksAway() throws IOException {
         tableWithTenRecords("crowded");
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0));
                 Wire neighbour = new Wire(cluster.nodes.kafkaAddress(0))) {

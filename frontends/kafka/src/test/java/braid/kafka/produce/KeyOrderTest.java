@@ -72,7 +72,7 @@ class KeyOrderTest {
     }
 
     @Test
-    void norAgainstEitherOfTwoProgramsThatPlaceItDifferently() {
+    void aKeyIsNotHeldAgainstEitherOfTwoProgramsThatPlaceItDifferently() {
         assertThat(send(PRODUCER, "moved", 0, 1, completedFuture(false))).isNull();
         connections++;
         assertThat(send(PRODUCER, "moved", 1, 2, completedFuture(true))).isNull();
