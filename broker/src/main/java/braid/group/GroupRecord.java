@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitsFeed whether the shards of its feed may still stamp below the moment when it was made. See {@link Losses#closeFeed}
  * @param skips oldest first, and perhaps no longer in force. See {@link Skips}
  */
-record GroupRecord(
+public record GroupRecord(
         Kind kind,
         String owner,
         FeedName feed,
@@ -50,7 +50,7 @@ record GroupRecord(
     /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
     record EpochFloor(long stamp, long epoch) {}
 
-    record FeedName(int id, long identity, String name) {}
+    public record FeedName(int id, long identity, String name) {}
 
     /**
      * One stream.

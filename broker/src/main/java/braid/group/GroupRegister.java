@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The register that holds one group. Edits that come while one write is under way go together in the next. Even a
  * refused edit waits for a write, so that no answer rests on what a deposed leader believes.
  */
-final class GroupRegister {
+public final class GroupRegister {
     private static final String PREFIX = "group/";
     private static final int MAX_BYTES = 1 << 20;
 
@@ -76,7 +76,7 @@ final class GroupRegister {
         changedAt = revision();
     }
 
-    static List<Register> allIn(Shard shard) {
+    public static List<Register> allIn(Shard shard) {
         return shard.registers().under(PREFIX);
     }
 
@@ -93,7 +93,7 @@ final class GroupRegister {
         return register.key().substring(PREFIX.length());
     }
 
-    static @Nullable GroupRecord decode(@Nullable Register register) {
+    public static @Nullable GroupRecord decode(@Nullable Register register) {
         Bytes value = register == null ? null : register.value();
         return value == null ? null : Records.decode(GroupRecord.class, value);
     }

@@ -27,7 +27,7 @@ import java.util.Optional;
  * <p>A Kafka fetch names no group, so nothing can be left out of one. There, a committed offset that stands right before the record is
  * stored as the one right after it.
  */
-final class Skips {
+public final class Skips {
     private Skips() {}
 
     /** Returns the group with a skip, in place of any earlier one of the same change. */
@@ -52,7 +52,7 @@ final class Skips {
      * Returns the skips that the group's readers must follow. A report of an own cursor may cover empty batches that were never saved, so
      * such a group can come to a change again that it has passed.
      */
-    static List<Skip> inForce(GroupRecord group, int recoveries) {
+    public static List<Skip> inForce(GroupRecord group, int recoveries) {
         return group.skips().stream()
                 .filter(skip -> group.kind() == Kind.OWN_CURSORS
                         ? !isVoid(skip, recoveries)

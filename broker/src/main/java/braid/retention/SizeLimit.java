@@ -13,9 +13,9 @@ import java.util.function.LongUnaryOperator;
  * <p>Of the files whose end is not saved yet, only one is chosen at a time. Their {@link UnsavedSizes} may be too low, and
  * become exact with the room that the first leaves.
  */
-final class SizeLimit {
+public final class SizeLimit {
     /** One shard's retained files. Those that end after {@code savedThrough} are not whole on the disk. */
-    record Retained(List<StoredFile> endedFiles, long openFileBytes, long savedThrough) {
+    public record Retained(List<StoredFile> endedFiles, long openFileBytes, long savedThrough) {
         static Retained of(History history, LongUnaryOperator unsavedBytes) {
             return new Retained(
                     history.endedFiles(unsavedBytes),
@@ -27,7 +27,7 @@ final class SizeLimit {
     private SizeLimit() {}
 
     /** Returns, for each shard, the end of the last file to drop, or 0. */
-    static long[] excessThrough(List<Retained> shards, long limitBytes) {
+    public static long[] excessThrough(List<Retained> shards, long limitBytes) {
         long[] bytes = shards.stream()
                 .mapToLong(shard -> shard.openFileBytes
                         + shard.endedFiles.stream().mapToLong(StoredFile::bytes).sum())

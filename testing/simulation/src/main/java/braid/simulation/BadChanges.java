@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  *
  * <p>Each group must process every good change, and each key's in order. Every skipped change must have a dead letter.
  */
-final class BadChanges {
+public final class BadChanges {
     static final String FEED = "orders";
     static final String DEAD_LETTERS = "rejects";
 
@@ -47,7 +47,7 @@ final class BadChanges {
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
-    static void run(long seed, Consumer<String> story) {
+    public static void run(long seed, Consumer<String> story) {
         new BadChanges(seed, story).run();
     }
 

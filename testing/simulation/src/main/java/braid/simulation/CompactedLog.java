@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The plain model of a compacted partition: every record that was ever sent, at its offset, and when each may be missing. */
-final class CompactedLog {
+public final class CompactedLog {
     /** A null value is a tombstone. The timestamp is the same as no other record's. */
-    record Entry(String key, @Nullable String value, long timestamp, long sentAtMillis) {}
+    public record Entry(String key, @Nullable String value, long timestamp, long sentAtMillis) {}
 
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Integer> lastOffsets = new HashMap<>();
@@ -54,7 +54,7 @@ final class CompactedLog {
         return deleted;
     }
 
-    List<Entry> entries() {
+    public List<Entry> entries() {
         return entries;
     }
 

@@ -44,16 +44,16 @@ import org.jspecify.annotations.Nullable;
  * Adds a compacted topic to a run, with a producer, and consumers that begin at any time and read at any pace. Once the faults have
  * ended, a new consumer must find just each key's last record, at the offset that it was given.
  */
-final class CompactedTopic implements Readers {
-    static final String NAME = "accounts";
+public final class CompactedTopic implements Readers {
+    public static final String NAME = "accounts";
     private static final int BURST = 20;
     private static final int BATCH_RECORDS = 8;
     private static final long NO_PRODUCER = -1;
     private static final int MOST_CONSUMERS = 8;
     private static final int MOST_PARTITIONS = 12;
 
-    final Feed feed;
-    final List<CompactedLog> models = new ArrayList<>();
+    public final Feed feed;
+    public final List<CompactedLog> models = new ArrayList<>();
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final SimKafkaClient client;
@@ -72,7 +72,7 @@ final class CompactedTopic implements Readers {
     private boolean settled;
 
     /** Without rules the topic is not compacted, and its retention must outlast the run. */
-    CompactedTopic(SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
+    public CompactedTopic(SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
         this.cluster = cluster;
         this.random = cluster.random();
         this.client = new SimKafkaClient(cluster, cluster.newHost("compacted"));
@@ -94,7 +94,7 @@ final class CompactedTopic implements Readers {
         addModels(partitions);
     }
 
-    static CompactedTopic random(SimCluster cluster, Consumer<String> log) {
+    public static CompactedTopic random(SimCluster cluster, Consumer<String> log) {
         TableRetention retention =
                 new TableRetention(cluster.pick(List.of(300, 1_500)), cluster.pick(List.of(0, 0, 2_000)));
         CompactionRules rules = new CompactionRules(
@@ -104,12 +104,12 @@ final class CompactedTopic implements Readers {
     }
 
     /** A null value is a tombstone. */
-    void write(int partition, String key, @Nullable String value) {
+    public void write(int partition, String key, @Nullable String value) {
         models.get(partition).add(key, value, cluster.world.nowMicros() / 1000);
         sendNext(partition);
     }
 
-    void writeSome() {
+    public void writeSome() {
         for (int i = 0; i < BURST && !settled; i++) {
             write(
                     random.nextInt(models.size()),
@@ -119,7 +119,7 @@ final class CompactedTopic implements Readers {
     }
 
     /** Adds a partition, or deletes some of the saved records of each. */
-    void change() {
+    public void change() {
         if (settled) {
             return;
         }
@@ -131,7 +131,7 @@ final class CompactedTopic implements Readers {
         }
     }
 
-    void deleteAll() {
+    public void deleteAll() {
         deleteBelow(partition -> saved[partition]);
     }
 
@@ -168,7 +168,7 @@ final class CompactedTopic implements Readers {
     }
 
     /** Ends its clients, before a loss of history. What they have sent may or may not be kept. */
-    void abandon() {
+    public void abandon() {
         settled = true;
         producer = NO_PRODUCER;
         consumers.forEach(SimCompactedConsumer::stop);
@@ -176,7 +176,7 @@ final class CompactedTopic implements Readers {
     }
 
     /** Goes on with a new producer, from the records that are left. */
-    void resume(int[] mustBeKept) {
+    public void resume(int[] mustBeKept) {
         for (int partition = 0; partition < models.size(); partition++) {
             int kept = (int) cluster.world
                     .await(cluster.operator.call(new FindOffset(feed.id(), partition, Goal.LATEST, 0)))
@@ -191,11 +191,11 @@ final class CompactedTopic implements Readers {
         settled = false;
     }
 
-    int[] saved() {
+    public int[] saved() {
         return saved.clone();
     }
 
-    boolean isAllSaved() {
+    public boolean isAllSaved() {
         return Arrays.equals(saved, sent);
     }
 
@@ -204,7 +204,7 @@ final class CompactedTopic implements Readers {
     }
 
     /** Returns a new consumer once it has reached the end or expired, and has stopped. */
-    SimCompactedConsumer readAll(int partition) {
+    public SimCompactedConsumer readAll(int partition) {
         SimCompactedConsumer consumer = consume(partition);
         cluster.await(
                 "a new consumer of a compacted topic",
@@ -240,7 +240,7 @@ final class CompactedTopic implements Readers {
     }
 
     /** Reads every partition anew. */
-    void verify() {
+    public void verify() {
         consumers.forEach(SimCompactedConsumer::stop);
         for (int partition = 0; partition < models.size(); partition++) {
             SimCompactedConsumer consumer = readAll(partition);
@@ -254,7 +254,7 @@ final class CompactedTopic implements Readers {
     }
 
     /** Waits until nothing is left that the rules do not keep. */
-    void awaitCompaction() {
+    public void awaitCompaction() {
         consumers.forEach(SimCompactedConsumer::stop);
         for (int partition : IntStream.range(0, models.size()).toArray()) {
             List<Long> lasting = models.get(partition).lasting();

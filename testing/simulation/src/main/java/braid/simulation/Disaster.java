@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Loses more than Braid can make up for, and then does what the manual tells an operator to. Clients go on all the while. */
-final class Disaster {
+public final class Disaster {
     private final SimCluster cluster;
     private final World world;
     private final RandomGenerator random;
@@ -34,7 +34,7 @@ final class Disaster {
     /** By shard, a stamp that the survivors are sure to have. */
     private final Map<Integer, Long> mustKeep = new HashMap<>();
 
-    Disaster(SimCluster cluster, Faults faults, Consumer<String> log) {
+    public Disaster(SimCluster cluster, Faults faults, Consumer<String> log) {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.random();
@@ -43,7 +43,7 @@ final class Disaster {
     }
 
     /** Copies all disks, of stopped nodes or of running ones, and after a while puts back their files or their blocks. */
-    void restoreAfter(long micros) {
+    public void restoreAfter(long micros) {
         boolean stopped = random.nextBoolean();
         log.accept("backing up " + (stopped ? "stopped" : "running") + " nodes");
         if (stopped) {
@@ -87,7 +87,7 @@ final class Disaster {
     }
 
     /** Loses so much that only an operator can revive some shards. */
-    void loseMajorityAfter(long micros) {
+    public void loseMajorityAfter(long micros) {
         if (random.nextInt(3) == 0) {
             loseOneOfAllAfter(micros);
         } else {

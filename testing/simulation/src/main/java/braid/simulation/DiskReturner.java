@@ -14,14 +14,14 @@ import java.util.function.Predicate;
  * A torn write on one voter and a lost disk on another look like two lost disks, so their shard waits for an operator. This one
  * puts the lost disk back, as it was when it was last known to be sound. That is one old disk, so the run goes on under all its promises.
  */
-final class DiskReturner {
+public final class DiskReturner {
     private static final long LOOKS_APART_MICROS = 3_000_000;
 
     private final SimCluster cluster;
     private final Consumer<String> log;
     private final Map<SimNode, SimDisk.Image> disks = new HashMap<>();
 
-    DiskReturner(SimCluster cluster, Consumer<String> log) {
+    public DiskReturner(SimCluster cluster, Consumer<String> log) {
         this.cluster = cluster;
         this.log = log;
     }
@@ -42,7 +42,7 @@ final class DiskReturner {
     }
 
     /** Is called before a node's disk is emptied, damaged or rolled back, which can take a replica away too. */
-    void keepDiskOf(SimNode node) {
+    public void keepDiskOf(SimNode node) {
         if (disks.putIfAbsent(node, node.host.disk().copy()) == null) {
             watch(node, false);
         }

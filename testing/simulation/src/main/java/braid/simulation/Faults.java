@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Makes things go wrong at random, each for a while, and any number at once. It keeps to the one limit that Braid
  * states: of a shard's disks, only one at a time has lost data.
  */
-final class Faults {
+public final class Faults {
     enum Kind {
         POWER_CUT,
         POWER_CUT_IN_MID_JOB,
@@ -98,7 +98,7 @@ final class Faults {
     private int count;
 
     /** Faults last up to 4 s, or if {@code lengthy} up to 33 s. */
-    Faults(SimCluster cluster, boolean lengthy, List<SimHost> clients, Consumer<String> log) {
+    public Faults(SimCluster cluster, boolean lengthy, List<SimHost> clients, Consumer<String> log) {
         this.cluster = cluster;
         this.world = cluster.world;
         this.network = world.network();
@@ -123,21 +123,21 @@ final class Faults {
     }
 
     /** Leaves all loss of data to a {@link Disaster}. */
-    void spareTheDisks() {
+    public void spareTheDisks() {
         kinds.replaceAll(kind -> DATA_LOSSES.contains(kind) ? Kind.CLOCK_STEP : kind);
     }
 
     /** Heals, and makes no fault until resumed. An operator who forces a recovery must know which nodes are down. */
-    void suspend() {
+    public void suspend() {
         heal();
         suspended = true;
     }
 
-    void resume() {
+    public void resume() {
         suspended = false;
     }
 
-    void strike() {
+    public void strike() {
         if (!suspended) {
             strike(cluster.pick(kinds));
         }
@@ -173,7 +173,7 @@ final class Faults {
     }
 
     /** Ends every fault, but leaves the clocks as wrong as they are. */
-    void heal() {
+    public void heal() {
         remedies.forEach(Runnable::run);
         remedies.clear();
         cluster.nodes.forEach(SimNode::startIfDown);

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Forces a recovery as an operator does who accepts whatever the preview shows. */
-final class ForcedRecovery {
+public final class ForcedRecovery {
     private ForcedRecovery() {}
 
-    static CompletableFuture<List<Recovered>> ofAll(Admin admin) {
+    public static CompletableFuture<List<Recovered>> ofAll(Admin admin) {
         return admin.previewRecovery().thenCompose(admin::recover);
     }
 
-    static CompletableFuture<Recovered> ofShard(Admin admin, int shard) {
+    public static CompletableFuture<Recovered> ofShard(Admin admin, int shard) {
         return admin.previewRecovery(shard).thenCompose(admin::recover);
     }
 }

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
  * <p>Each group must get every change that it is owed, or an error. After the error its operator repeats any rewind and
  * resumes it, and then it must get them all.
  */
-final class GroupSetbacks {
+public final class GroupSetbacks {
     private static final int FEED_SHARD = 0;
     private static final int GROUP_SHARD = 1;
     private static final Start EARLIEST = Start.earliest();
@@ -72,12 +72,12 @@ final class GroupSetbacks {
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
-    static void run(long seed, Consumer<String> story) {
+    public static void run(long seed, Consumer<String> story) {
         new GroupSetbacks(seed, story).run();
     }
 
     /** Makes a table that lies in one shard, and returns its name. */
-    static String tableIn(SimCluster cluster, int shard) {
+    public static String tableIn(SimCluster cluster, int shard) {
         for (int i = 0; ; i++) {
             Table table = cluster.createTable("single" + i, 1, "");
             if (table.foundingShardOf(0) == shard) {

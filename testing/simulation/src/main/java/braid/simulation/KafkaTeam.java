@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param whole is there if the run keeps every change, so that the group must see them all
  * @param committed for each partition, the highest offset whose commit was acknowledged
  */
-record KafkaTeam(
+public record KafkaTeam(
         String name, Feed feed, KafkaGroupLog log, @Nullable TeamLog whole, long[] committed, Client client) {
     /** Whose habits the members have. */
-    enum Client {
+    public enum Client {
         LIBRDKAFKA,
         /** Moves its offset between a partition's ends, and hides the errors of fetches. */
         SARAMA,

@@ -10,19 +10,19 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Makes values that do not compress and all begin alike, so that any disk can be searched for them. */
-final class MarkedValues {
+public final class MarkedValues {
     private static final int MARK_BYTES = 12;
     private static final int VALUE_BYTES = 200;
 
     private final RandomGenerator random;
     private final byte[] mark = new byte[MARK_BYTES];
 
-    MarkedValues(RandomGenerator random) {
+    public MarkedValues(RandomGenerator random) {
         this.random = random;
         random.nextBytes(mark);
     }
 
-    Bytes next() {
+    public Bytes next() {
         byte[] value = new byte[VALUE_BYTES];
         random.nextBytes(value);
         System.arraycopy(mark, 0, value, 0, MARK_BYTES);
@@ -30,7 +30,7 @@ final class MarkedValues {
     }
 
     /** Returns the files whose names start with a prefix, and which hold such a value. One that cannot be read holds none. */
-    List<String> filesOn(SimDisk disk, String prefix) {
+    public List<String> filesOn(SimDisk disk, String prefix) {
         return disk.list(prefix).stream().filter(name -> isIn(disk, name)).toList();
     }
 

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Once the faults have ended, reads each Kafka partition of a pinned table, to find its records at the acknowledged offsets. */
-final class PinnedReaders implements Readers {
+public final class PinnedReaders implements Readers {
     private final SimCluster cluster;
     private final Table table;
     private final AcknowledgedOffsets offsets = new AcknowledgedOffsets();
@@ -30,7 +30,7 @@ final class PinnedReaders implements Readers {
         return table;
     }
 
-    PinnedReaders(SimCluster cluster, Table table) {
+    public PinnedReaders(SimCluster cluster, Table table) {
         this.cluster = cluster;
         this.table = table;
     }
@@ -60,7 +60,7 @@ final class PinnedReaders implements Readers {
                 .allMatch(each -> each.isStopped() || each.reading.isCaughtUp(cluster.feed(table.id()), each.offset()));
     }
 
-    void verify() {
+    public void verify() {
         offsets.verify(cluster.history);
     }
 

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Splits, merges and relocates shards at random, with no regard for what else is going on, and checks what that leaves. */
-final class RangeMoves {
+public final class RangeMoves {
     /** Set to true or false, it decides for every run whether it has moves. */
     static final String PROPERTY = "braid.moves";
 
@@ -36,7 +36,7 @@ final class RangeMoves {
     private final RandomGenerator random;
     private final Consumer<String> log;
 
-    RangeMoves(SimCluster cluster, RandomGenerator random, Consumer<String> log) {
+    public RangeMoves(SimCluster cluster, RandomGenerator random, Consumer<String> log) {
         this.cluster = cluster;
         this.random = random;
         this.log = log;
@@ -51,7 +51,7 @@ final class RangeMoves {
     }
 
     /** Has the catalog's leader, if there is one, replace up to three adjacent shards by up to three others. */
-    void moveSome() {
+    public void moveSome() {
         cluster.leaderOf(Catalog.SHARD)
                 .ifPresent(leader -> leader.host.loop().execute(() -> {
                     Catalog catalog = leader.node().context().catalog();
@@ -73,14 +73,14 @@ final class RangeMoves {
     }
 
     /** Returns once the move is on record. */
-    static RangeMove start(SimCluster cluster, List<Integer> ending, List<Successor> successors) {
+    public static RangeMove start(SimCluster cluster, List<Integer> ending, List<Successor> successors) {
         SimNode leader = cluster.leaderOf(Catalog.SHARD).orElseThrow();
         return cluster.world.await(
                 Futures.retrying(leader.host.loop(), 5_000_000, () -> plan(leader, ending, successors)));
     }
 
     /** Returns whether no move is under way, and every shard ends where the catalog says. */
-    static boolean areDone(SimCluster cluster) {
+    public static boolean areDone(SimCluster cluster) {
         return cluster.leaderOf(Catalog.SHARD)
                 .map(leader -> leader.node().context().catalog())
                 .filter(catalog -> catalog.all(RangeMove.UNDER_WAY, "").isEmpty())
@@ -95,7 +95,7 @@ final class RangeMoves {
     }
 
     /** Checks that each slot has one open shard, and that each shard's changes lie within its slots and its stamps. */
-    static void verify(SimCluster cluster) {
+    public static void verify(SimCluster cluster) {
         Catalog catalog =
                 cluster.leaderOf(Catalog.SHARD).orElseThrow().node().context().catalog();
         ShardMap map = catalog.shardMap();

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** An operator who restores all nodes, and on the way starts some on empty folders or on their newer ones. */
-final class Restorer {
+public final class Restorer {
     private final SimCluster cluster;
     private final World world;
     private final RandomGenerator random;
@@ -34,7 +34,7 @@ final class Restorer {
     }
 
     /** Returns a backup as {@code braid node restore} leaves it, with a new name. No fault touches that command. */
-    static List<SimDisk.Image> named(World world, List<SimDisk.Image> backup) {
+    public static List<SimDisk.Image> named(World world, List<SimDisk.Image> backup) {
         return named(world, backup, "at-" + world.nowMicros());
     }
 

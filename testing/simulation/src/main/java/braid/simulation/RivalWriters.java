@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * A run in which programs copy one source under one writer's name. They take the name from each other, crash, and are paused and
  * cut off, while nodes fail, history is trimmed, or the cluster loses data. {@link CopiedSource} has the checks.
  */
-final class RivalWriters {
+public final class RivalWriters {
     private static final long STORM_MICROS = 6_000_000;
 
     private final World world;
@@ -46,7 +46,7 @@ final class RivalWriters {
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
-    static void run(long seed, Consumer<String> story) {
+    public static void run(long seed, Consumer<String> story) {
         new RivalWriters(seed, story).run();
     }
 

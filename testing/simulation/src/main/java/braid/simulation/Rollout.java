@@ -9,9 +9,9 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** An operator who installs the next release, takes it back on some nodes, and upgrades the cluster in the midst of the faults. */
-final class Rollout {
-    static final Versions PRESENT = Versions.OF_THIS_RELEASE;
-    static final Versions NEXT = new Versions(PRESENT.newest(), PRESENT.newest() + 1);
+public final class Rollout {
+    public static final Versions PRESENT = Versions.OF_THIS_RELEASE;
+    public static final Versions NEXT = new Versions(PRESENT.newest(), PRESENT.newest() + 1);
 
     private static final String PROPERTY = "braid.upgrades";
     private static final int RUNS_FOR_ONE_WITH_A_ROLLOUT = 6;
@@ -62,7 +62,7 @@ final class Rollout {
         return isAt(cluster, PRESENT.newest()) || isAt(cluster, NEXT.newest());
     }
 
-    static boolean isAt(SimCluster cluster, int version) {
+    public static boolean isAt(SimCluster cluster, int version) {
         return cluster.members().stream()
                 .filter(SimNode::isRunning)
                 .allMatch(node -> node.counter("version_in_use") == version

@@ -16,7 +16,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Takes the changes that an operator gets out of a node's folder, as with {@code braid node salvage}. */
-interface Salvager {
+public interface Salvager {
     void take(String table, Position position, ChangeFormat change);
 
     /** Reads all lost files, each of which must have something. */

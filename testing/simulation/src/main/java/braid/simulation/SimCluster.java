@@ -50,16 +50,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes in a simulated world, with the history of what their clients see. */
-final class SimCluster {
+public final class SimCluster {
     private static final long PATIENCE_MICROS = 60_000_000;
 
     /** What a cluster is made with. */
-    record Plan(int nodes, int shards, Policy policy, Tuning tuning, int zones) {
-        Plan(int nodes, int shards, Policy policy, Tuning tuning) {
+    public record Plan(int nodes, int shards, Policy policy, Tuning tuning, int zones) {
+        public Plan(int nodes, int shards, Policy policy, Tuning tuning) {
             this(nodes, shards, policy, tuning, 0);
         }
 
-        Plan inZones(int count) {
+        public Plan inZones(int count) {
             return new Plan(nodes, shards, policy, tuning, count);
         }
 
@@ -68,7 +68,7 @@ final class SimCluster {
         }
 
         /** The nodes take turns. */
-        String zoneOf(int node) {
+        public String zoneOf(int node) {
             return zones == 0 ? "" : "z" + node % zones;
         }
 
@@ -83,16 +83,16 @@ final class SimCluster {
         }
     }
 
-    final World world;
-    Plan plan;
-    final List<SimNode> nodes = new ArrayList<>();
+    public final World world;
+    public Plan plan;
+    public final List<SimNode> nodes = new ArrayList<>();
     Consumer<SimNode> onNodeAdded = node -> {};
-    final ClientHistory history = new ClientHistory();
+    public final ClientHistory history = new ClientHistory();
     final Times times = new Times(nodes);
     /** The operator's client, which no fault touches. */
-    final BraidClient operator;
+    public final BraidClient operator;
 
-    final SimHost operatorHost;
+    public final SimHost operatorHost;
 
     private final Map<Integer, Feed> feeds = new TreeMap<>();
     private final Map<Integer, Long> prunedThrough = new TreeMap<>();
@@ -107,7 +107,7 @@ final class SimCluster {
     private long clusterId;
 
     /** Starts the nodes, and has them founded as a cluster as time passes. */
-    SimCluster(World world, Plan plan) {
+    public SimCluster(World world, Plan plan) {
         this(world, plan, 0);
     }
 
@@ -133,7 +133,7 @@ final class SimCluster {
         });
     }
 
-    SimNode addNode() {
+    public SimNode addNode() {
         int id = nodes.size();
         String address = SimNode.addressOf(id);
         List<String> founders = IntStream.range(0, Math.min(3, plan.nodes))
@@ -160,28 +160,28 @@ final class SimCluster {
         return node;
     }
 
-    SimHost newHost(String role) {
+    public SimHost newHost(String role) {
         return world.host(role + clients++);
     }
 
-    BraidClient client(SimHost host) {
+    public BraidClient client(SimHost host) {
         return BraidClient.builder()
                 .servers(nodes.stream().map(SimNode::address).toList())
                 .loop(host.loop(), host.network())
                 .build();
     }
 
-    Table createTable(String name, int partitions, String delimiter) {
+    public Table createTable(String name, int partitions, String delimiter) {
         return createTable(name, partitions, delimiter, Admin.DEFAULT_STREAMS);
     }
 
-    Table createTable(String name, int partitions, String delimiter, int streams) {
+    public Table createTable(String name, int partitions, String delimiter, int streams) {
         return remember(world.await(operator.admin().unaligned().createTable(name, partitions, delimiter, streams)))
                 .tables()
                 .get(0);
     }
 
-    Feed createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
+    public Feed createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
         return remember(world.await(operator.admin().unaligned().createFeed(name, tables, prefixes, streams)));
     }
 
@@ -191,12 +191,12 @@ final class SimCluster {
     }
 
     /** Returns a feed with every layout that it has ever had. */
-    Feed feed(int id) {
+    public Feed feed(int id) {
         return requireNonNull(feeds.get(id));
     }
 
     /** Returns the stamp up to which a feed has dropped its layouts. */
-    long prunedThrough(int feed) {
+    public long prunedThrough(int feed) {
         return prunedThrough.getOrDefault(feed, Stamps.NONE);
     }
 
@@ -224,20 +224,20 @@ final class SimCluster {
         return shards[random().nextInt(lowest, lowest + shards.length) - lowest];
     }
 
-    List<SimNode> replicasOf(int shard) {
+    public List<SimNode> replicasOf(int shard) {
         return nodes.stream()
                 .filter(node -> node.isRunning() && node.node().shards().get(shard) != null)
                 .toList();
     }
 
-    List<SimNode> votersOf(int shard) {
+    public List<SimNode> votersOf(int shard) {
         return shardOn(leaderOf(shard).orElseThrow(), shard).replica().members().voters().stream()
                 .map(nodes::get)
                 .toList();
     }
 
     /** Returns the running node that leads a shard in the highest term. */
-    Optional<SimNode> leaderOf(int shard) {
+    public Optional<SimNode> leaderOf(int shard) {
         return replicasOf(shard).stream()
                 .filter(node -> shardOn(node, shard).replica().isLeader())
                 .max(Comparator.comparingLong(
@@ -245,7 +245,7 @@ final class SimCluster {
     }
 
     /** Returns whether every shard, and the catalog, has a leader and a full set of voters that are caught up. */
-    boolean isHealthy() {
+    public boolean isHealthy() {
         return shardIds()
                 .allMatch(shard -> leaderOf(shard)
                         .map(leader ->
@@ -276,7 +276,7 @@ final class SimCluster {
     }
 
     /** Returns every way in which a shard or a node has translated stamps into times. There is one until all clocks go back. */
-    Set<Dates> datings() {
+    public Set<Dates> datings() {
         // A node goes by a shift as soon as it hears of it, before any shard or the catalog has it.
         nodes.stream()
                 .filter(SimNode::isRunning)
@@ -302,7 +302,7 @@ final class SimCluster {
     }
 
     /** Waits for a condition that is too costly to test after every event, and returns how long that took. */
-    Duration await(String what, BooleanSupplier condition, Supplier<String> state) {
+    public Duration await(String what, BooleanSupplier condition, Supplier<String> state) {
         long start = world.nowMicros();
         while (!condition.getAsBoolean()) {
             if (world.nowMicros() - start > PATIENCE_MICROS) {
@@ -314,7 +314,7 @@ final class SimCluster {
     }
 
     /** Checks the whole history, and that no node has read a partition without news. */
-    void verify() {
+    public void verify() {
         history.verify(this::feed);
         if (history.loss() == null) {
             times.verify();
@@ -347,15 +347,15 @@ final class SimCluster {
         return text.toString();
     }
 
-    RandomGenerator random() {
+    public RandomGenerator random() {
         return world.random();
     }
 
-    <T> T pick(List<T> choices) {
+    public <T> T pick(List<T> choices) {
         return choices.get(random().nextInt(choices.size()));
     }
 
-    static Shard shardOn(SimNode node, int shard) {
+    public static Shard shardOn(SimNode node, int shard) {
         return requireNonNull(node.node().shards().get(shard));
     }
 
@@ -392,7 +392,7 @@ final class SimCluster {
         };
     }
 
-    Feed remember(Feed feed) {
+    public Feed remember(Feed feed) {
         feeds.putIfAbsent(feed.id(), feed);
         return feed;
     }

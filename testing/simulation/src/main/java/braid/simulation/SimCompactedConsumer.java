@@ -30,12 +30,12 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
 
 /** Reads one partition of a compacted topic from its beginning, and holds each record and each gap to the {@link CompactedLog}. */
-final class SimCompactedConsumer {
+public final class SimCompactedConsumer {
     /** The positions of the records that it got. */
     final List<Long> read = new ArrayList<>();
 
     /** Their offsets, which are the same unless history was lost. */
-    final List<Long> offsets = new ArrayList<>();
+    public final List<Long> offsets = new ArrayList<>();
 
     private final SimCluster cluster;
     private final SimKafkaClient client;
@@ -66,11 +66,11 @@ final class SimCompactedConsumer {
         pauseMicros = micros;
     }
 
-    boolean isAtEnd() {
+    public boolean isAtEnd() {
         return offset % SHIFT_STEP == model.entries().size();
     }
 
-    boolean hasExpired() {
+    public boolean hasExpired() {
         return expired;
     }
 
@@ -80,7 +80,7 @@ final class SimCompactedConsumer {
     }
 
     /** Goes on at its offset, at least a second after {@link #stop}. */
-    void resume() {
+    public void resume() {
         stopped = false;
         poll();
     }

@@ -16,11 +16,11 @@ import java.util.concurrent.TimeUnit;
 
 /** A simulated loop as Netty sees it. It ends with its process, and is never shut down. */
 @SuppressWarnings("InlineMeSuggester") // Netty's deprecated methods must be implemented.
-final class SimEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
+public final class SimEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
     final Loop loop;
     private final Ticker clock = new Clock();
 
-    SimEventLoop(Loop loop) {
+    public SimEventLoop(Loop loop) {
         this.loop = loop;
     }
 

@@ -15,16 +15,16 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Opens a simulated node's real frontends, each with up to two loops that take its connections in turn. */
-final class SimFrontends {
+public final class SimFrontends {
     private static final int LOOPS = 2;
 
     private SimFrontends() {}
 
-    static FrontendContext.Shared sharedOf(SimHost host, Node node) throws IOException {
+    public static FrontendContext.Shared sharedOf(SimHost host, Node node) throws IOException {
         return sharedOf(host, node, "");
     }
 
-    static FrontendContext.Shared sharedOf(SimHost host, Node node, String ownToken) throws IOException {
+    public static FrontendContext.Shared sharedOf(SimHost host, Node node, String ownToken) throws IOException {
         Loop loop = host.loop();
         Configuration file = Configuration.parse(
                 Path.of("braid.conf"),
@@ -37,7 +37,7 @@ final class SimFrontends {
         open(host, sharedOf(host, node));
     }
 
-    static void open(SimHost host, FrontendContext.Shared shared) throws IOException {
+    public static void open(SimHost host, FrontendContext.Shared shared) throws IOException {
         Loop loop = host.loop();
         Configuration file = shared.configuration();
         SimEventLoop thread = new SimEventLoop(loop);

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A machine that is off does not even take the connection. Having waited for one in vain, the library leaves it out
  * until it is back, as a load balancer would. It does return to a running node that kept it waiting.
  */
-final class SimHttp {
+public final class SimHttp {
     /** The bound that Braid states for a client that gives up by itself. */
     static final long LONG_PAUSE_MICROS = 2_000_000;
 
@@ -55,7 +55,7 @@ final class SimHttp {
         void onEnd(boolean whole);
     }
 
-    final SimHost host;
+    public final SimHost host;
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final long patienceMicros;
@@ -69,7 +69,7 @@ final class SimHttp {
     private boolean leftInLongPause;
     private Loop.Timer silence = () -> {};
 
-    SimHttp(SimCluster cluster, String name) {
+    public SimHttp(SimCluster cluster, String name) {
         this.cluster = cluster;
         this.random = cluster.random();
         this.host = cluster.newHost(name);
@@ -79,12 +79,12 @@ final class SimHttp {
     }
 
     /** Makes half of its connections go to one node, while that is a member. */
-    SimHttp preferring(SimNode node) {
+    public SimHttp preferring(SimNode node) {
         nodes = () -> random.nextBoolean() && !node.leaving ? node : cluster.pick(cluster.members());
         return this;
     }
 
-    SimHttp only(SimNode node) {
+    public SimHttp only(SimNode node) {
         nodes = () -> node;
         return this;
     }
@@ -121,7 +121,7 @@ final class SimHttp {
     }
 
     /** Sends a request until it succeeds or its refusal is final. */
-    void call(String request, String body, Consumer<JsonNode> onAnswer) {
+    public void call(String request, String body, Consumer<JsonNode> onAnswer) {
         attempt(request, body, answer -> {
             if (answer == null || isRetryable(answer)) {
                 later(() -> call(request, body, onAnswer));
@@ -182,7 +182,7 @@ final class SimHttp {
         return Cursor.parse(object.required("cursor").asText());
     }
 
-    static @Nullable ErrorCode errorIn(JsonNode answer) {
+    public static @Nullable ErrorCode errorIn(JsonNode answer) {
         return answer.has("error") ? ErrorCode.valueOf(answer.at("/error/code").asText()) : null;
     }
 
@@ -190,7 +190,7 @@ final class SimHttp {
         return answer.at("/error/retryable").asBoolean();
     }
 
-    static JsonNode parse(String text) {
+    public static JsonNode parse(String text) {
         try {
             return Json.mapper().readTree(text);
         } catch (JsonProcessingException e) {

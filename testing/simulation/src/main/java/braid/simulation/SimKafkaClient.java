@@ -40,7 +40,7 @@ import org.apache.kafka.common.requests.RequestUtils;
  * The connections of one simulated Kafka client, which carry the bytes that Kafka's own classes make and parse. A lost
  * connection or a late answer is the refusal {@code UNAVAILABLE}.
  */
-final class SimKafkaClient {
+public final class SimKafkaClient {
     static final long BACKOFF_MICROS = 100_000;
 
     private static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
@@ -51,7 +51,7 @@ final class SimKafkaClient {
 
     private record Call(RequestHeader header, CompletableFuture<ApiMessage> answer, Loop.Timer timeout) {}
 
-    final SimHost host;
+    public final SimHost host;
 
     private final SimCluster cluster;
     private final Map<String, Wire> wires = new LinkedHashMap<>();
@@ -61,18 +61,18 @@ final class SimKafkaClient {
     private String software = "";
     private boolean avoidsDeadNodes;
 
-    SimKafkaClient(SimCluster cluster, SimHost host) {
+    public SimKafkaClient(SimCluster cluster, SimHost host) {
         this.cluster = cluster;
         this.host = host;
     }
 
     /** Has each new connection begin with the name of the client's software. */
-    void introduceAs(String name) {
+    public void introduceAs(String name) {
         software = name;
     }
 
     /** Has it wait for answers as long as real clients do. */
-    SimKafkaClient patiently() {
+    public SimKafkaClient patiently() {
         timeoutMicros = 30_000_000;
         return this;
     }
@@ -97,7 +97,7 @@ final class SimKafkaClient {
     }
 
     /** Returns any node but those that have lately failed to answer in time, while there is another. */
-    String anyNode() {
+    public String anyNode() {
         boolean areAllDown = cluster.nodes.stream().noneMatch(node -> node.host.isUp());
         List<String> all = cluster.nodes.stream()
                 .filter(node -> !avoidsDeadNodes || areAllDown || node.host.isUp())
@@ -113,7 +113,7 @@ final class SimKafkaClient {
         return cluster.random().nextInt(4) == 0 ? completedFuture(anyNode()) : askForLeader(topic, partition);
     }
 
-    CompletableFuture<String> askForLeader(String topic, int partition) {
+    public CompletableFuture<String> askForLeader(String topic, int partition) {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
         return call(anyNode(), request, 9, MetadataResponseData.class).thenApply(reply -> {
             var described = reply.topics().find(topic);
@@ -126,11 +126,11 @@ final class SimKafkaClient {
     }
 
     /** Sends node 0 one batch without a producer's id, with a record for each key. */
-    CompletableFuture<PartitionProduceResponse> producePlainly(String topic, List<String> keys) {
+    public CompletableFuture<PartitionProduceResponse> producePlainly(String topic, List<String> keys) {
         return producePlainly(SimNode.kafkaAddressOf(0), topic, 0, keys);
     }
 
-    CompletableFuture<PartitionProduceResponse> producePlainly(
+    public CompletableFuture<PartitionProduceResponse> producePlainly(
             String address, String topic, int partition, List<String> keys) {
         SimpleRecord[] records = keys.stream()
                 .map(key -> new SimpleRecord(0, Bytes.utf8(key).copy(), new byte[1]))
@@ -139,7 +139,7 @@ final class SimKafkaClient {
     }
 
     /** Sends node 0 a record without a key, as Debezium does for a TRUNCATE. */
-    CompletableFuture<PartitionProduceResponse> produceWithoutKey(String topic) {
+    public CompletableFuture<PartitionProduceResponse> produceWithoutKey(String topic) {
         return producePlainly(SimNode.kafkaAddressOf(0), topic, 0, new SimpleRecord(0, new byte[1]));
     }
 
@@ -155,7 +155,7 @@ final class SimKafkaClient {
                         reply.responses().iterator().next().partitionResponses().get(0));
     }
 
-    <R extends ApiMessage> CompletableFuture<R> call(String address, ApiMessage request, int version, Class<R> reply) {
+    public <R extends ApiMessage> CompletableFuture<R> call(String address, ApiMessage request, int version, Class<R> reply) {
         if (!software.isEmpty() && !wires.containsKey(address)) {
             var hello =
                     new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1");
@@ -170,7 +170,7 @@ final class SimKafkaClient {
         return wires.computeIfAbsent(address, Wire::new).send(header, request);
     }
 
-    void close() {
+    public void close() {
         List.copyOf(wires.values()).forEach(wire -> wire.close("closed"));
     }
 

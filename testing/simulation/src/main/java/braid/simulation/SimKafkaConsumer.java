@@ -41,11 +41,11 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches one partition of a feed's topic, and reports each record to the history. It stops at a final error. */
-final class SimKafkaConsumer {
+public final class SimKafkaConsumer {
     private static final long REST_MICROS = 300_000;
 
     final int partition;
-    final PartitionReading reading;
+    public final PartitionReading reading;
 
     private final SimCluster cluster;
     private final SimKafkaClient client;
@@ -68,7 +68,7 @@ final class SimKafkaConsumer {
     private boolean restsNext;
 
     /** Starts at an offset, at {@code EARLIEST_TIMESTAMP} or at {@code LATEST_TIMESTAMP}. */
-    SimKafkaConsumer(
+    public SimKafkaConsumer(
             SimCluster cluster, SimHost host, Feed feed, int partition, long offset, Consumer<Write> onRecord) {
         RandomGenerator random = cluster.random();
         this.cluster = cluster;
@@ -88,11 +88,11 @@ final class SimKafkaConsumer {
     }
 
     /** Returns the offset of the next record. */
-    long offset() {
+    public long offset() {
         return offset;
     }
 
-    boolean isStopped() {
+    public boolean isStopped() {
         return stopped;
     }
 
@@ -101,7 +101,7 @@ final class SimKafkaConsumer {
         restsNext = true;
     }
 
-    void stop() {
+    public void stop() {
         stopped = true;
         client.close();
     }

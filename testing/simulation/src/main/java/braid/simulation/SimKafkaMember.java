@@ -56,7 +56,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A member of a Kafka consumer group. It commits with each heartbeat, and joins anew after any trouble, unless it has a {@link SimLease}. */
-final class SimKafkaMember {
+public final class SimKafkaMember {
     private static final int SESSION_MILLIS = 2_000;
     private static final long HEARTBEAT_MICROS = 300_000;
     private static final Set<Errors> JOIN_AGAIN = Set.of(
@@ -66,7 +66,7 @@ final class SimKafkaMember {
             Errors.FENCED_MEMBER_EPOCH,
             Errors.UNKNOWN_MEMBER_ID);
 
-    final SimHost host;
+    public final SimHost host;
     final List<SimKafkaConsumer> consumers = new ArrayList<>();
 
     private final SimCluster cluster;
@@ -82,7 +82,7 @@ final class SimKafkaMember {
     private long[] resumedAfter;
     private int refusedJoins;
 
-    SimKafkaMember(SimCluster cluster, KafkaTeam team) {
+    public SimKafkaMember(SimCluster cluster, KafkaTeam team) {
         this.cluster = cluster;
         this.team = team;
         this.resumedAfter = team.committed().clone();

@@ -40,14 +40,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any other keeps to one node, and never retries. After a failure it is a new writer, whose order starts afresh.
  */
-final class SimKafkaProducer {
+public final class SimKafkaProducer {
     private static final int IN_FLIGHT = 5;
     private static final int BATCH_RECORDS = 8;
     private static final long LINGER_MICROS = 5_000;
     private static final long NO_ID = -1;
 
     /** The stock client that a producer imitates. */
-    enum Library {
+    public enum Library {
         /** Takes a new epoch in the one partition, and numbers its other batches again. */
         JAVA("apache-kafka-java", Errors.INVALID_PRODUCER_EPOCH),
         /** Waits for all its answers, and then does the same in every partition, cutting its batches again. */
@@ -57,8 +57,8 @@ final class SimKafkaProducer {
         /** Sends one batch at a time. A record keeps its epoch and its number, but a retry is cut and dated anew. */
         SARAMA("", Errors.UNKNOWN_SERVER_ERROR);
 
-        final String software;
-        final Errors fenced;
+        public final String software;
+        public final Errors fenced;
 
         Library(String software, Errors fenced) {
             this.software = software;
@@ -66,7 +66,7 @@ final class SimKafkaProducer {
         }
 
         /** Returns what a producer from before a loss is answered. */
-        Errors afterALoss() {
+        public Errors afterALoss() {
             return this == JAVA ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED : fenced;
         }
 
@@ -84,12 +84,12 @@ final class SimKafkaProducer {
 
     private record TopicPartition(Table table, int index) {}
 
-    final SimHost host;
+    public final SimHost host;
 
     /** The writes that were reported as saved, and those that failed for good, each in the order of the reports. */
-    final List<Write> saved = new ArrayList<>();
+    public final List<Write> saved = new ArrayList<>();
 
-    final List<Write> failed = new ArrayList<>();
+    public final List<Write> failed = new ArrayList<>();
     private final WriterReports reports = new WriterReports();
 
     private final SimCluster cluster;
@@ -106,11 +106,11 @@ final class SimKafkaProducer {
     private int highestEpoch;
     private int unanswered;
 
-    SimKafkaProducer(SimCluster cluster, boolean idempotent) {
+    public SimKafkaProducer(SimCluster cluster, boolean idempotent) {
         this(cluster, idempotent, cluster.random().nextBoolean() ? Library.LIBRDKAFKA : Library.JAVA);
     }
 
-    SimKafkaProducer(SimCluster cluster, boolean idempotent, Library library) {
+    public SimKafkaProducer(SimCluster cluster, boolean idempotent, Library library) {
         this.cluster = cluster;
         this.host = cluster.newHost("producer");
         this.client = new SimKafkaClient(cluster, host);
@@ -123,7 +123,7 @@ final class SimKafkaProducer {
     }
 
     /** Passes final refusals to a listener. Otherwise one fails the run. */
-    SimKafkaProducer mayBeRefused(Consumer<Errors> listener) {
+    public SimKafkaProducer mayBeRefused(Consumer<Errors> listener) {
         onRefused = listener;
         return this;
     }
@@ -139,13 +139,13 @@ final class SimKafkaProducer {
     }
 
     /** For a cluster that has lost most of its nodes, in which trying any node would take minutes. */
-    SimKafkaProducer avoidingDeadNodes() {
+    public SimKafkaProducer avoidingDeadNodes() {
         client.avoidDeadNodes();
         return this;
     }
 
     /** Sends a put whose value ends in {@code filler}, or with null a delete. */
-    Write write(Table table, String key, @Nullable String filler) {
+    public Write write(Table table, String key, @Nullable String filler) {
         // Order is promised within a Kafka partition, so to the history each is a writer.
         int index = table.pinned()
                 ? Write.pinnedPartitionOf(cluster.history.writes().size(), table)
@@ -161,13 +161,13 @@ final class SimKafkaProducer {
     }
 
     /** No error excuses a success after a lost write, since it may never have arrived. A producer without an id cannot be told. */
-    void verify() {
+    public void verify() {
         if (idempotent) {
             reports.verify(cluster.history.loss());
         }
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return unanswered == 0 || !host.isUp();
     }
 

@@ -22,18 +22,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
-final class SimNode {
-    SimHost host;
-    NodeConfig config;
+public final class SimNode {
+    public SimHost host;
+    public NodeConfig config;
     /** Whether it has been told to leave the cluster, or will never run again. */
-    boolean leaving;
+    public boolean leaving;
     /** Whether it may stop because its folder is of another history than the founders'. */
-    boolean mayMeetAnotherHistory;
+    public boolean mayMeetAnotherHistory;
 
     /** What the release that it starts with speaks. */
-    Versions release = Versions.OF_THIS_RELEASE;
+    public Versions release = Versions.OF_THIS_RELEASE;
     /** If set, it may stop because its release is too old, and then this runs. */
-    @Nullable
+    public @Nullable
     Runnable whenTooOld;
 
     private final World world;
@@ -53,32 +53,32 @@ final class SimNode {
         host.onFailure(this::onFailure);
     }
 
-    static String addressOf(int id) {
+    public static String addressOf(int id) {
         return "node" + id + ":7400";
     }
 
-    static String httpAddressOf(int id) {
+    public static String httpAddressOf(int id) {
         return "node" + id + ":7401";
     }
 
-    static String kafkaAddressOf(int id) {
+    public static String kafkaAddressOf(int id) {
         return "node" + id + ":7402";
     }
 
-    int id() {
+    public int id() {
         return config.id();
     }
 
-    String name() {
+    public String name() {
         return host.name();
     }
 
-    String address() {
+    public String address() {
         return config.advertise();
     }
 
     /** Starts the node, after cutting its power if it is up. One that is kept down stays so. */
-    void restart() {
+    public void restart() {
         if (keptDown) {
             return;
         }
@@ -96,7 +96,7 @@ final class SimNode {
     }
 
     /** Starts the node on another machine, on a disk or an empty one. The old process is left to run until it is refused. */
-    void moveTo(SimHost spare, boolean sameAddress, SimDisk.@Nullable Image disk) {
+    public void moveTo(SimHost spare, boolean sameAddress, SimDisk.@Nullable Image disk) {
         mayBeRefused(true);
         setClockOffset(Duration.ZERO);
         host = spare;
@@ -127,18 +127,18 @@ final class SimNode {
     }
 
     /** Makes this node's address lead one other node to a machine, as a name server's stale answer does. */
-    void resolveTo(SimHost machine, SimNode asker) {
+    public void resolveTo(SimHost machine, SimNode asker) {
         world.network().resolve(asker.name(), addressOf(id()), machine);
     }
 
     /** Hands its leaderships away and exits, as on SIGTERM. */
-    void stop() {
+    public void stop() {
         host.loop()
                 .execute(() -> Futures.whenDone(
                         host.loop(), node().control().prepareToStop(), done -> host.kill(), host.loop()::fail));
     }
 
-    void destroy() {
+    public void destroy() {
         leaving = true;
         keepDown(true);
     }
@@ -147,28 +147,28 @@ final class SimNode {
         return keptDown;
     }
 
-    void keepDown(boolean down) {
+    public void keepDown(boolean down) {
         keptDown = down;
         if (down) {
             host.crash();
         }
     }
 
-    void startIfDown() {
+    public void startIfDown() {
         if (!host.isUp()) {
             restart();
         }
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return host.isUp() && node != null;
     }
 
-    Node node() {
+    public Node node() {
         return requireNonNull(node);
     }
 
-    long counter(String name) {
+    public long counter(String name) {
         return node().context().counters().read().stream()
                 .filter(counter -> counter.name().equals(name))
                 .findAny()
@@ -176,7 +176,7 @@ final class SimNode {
                 .value();
     }
 
-    void setClockOffset(Duration offset) {
+    public void setClockOffset(Duration offset) {
         clockBeforeSteps.merge(world.nowMicros(), host.loop().wallMicros() / 1000, Math::max);
         host.setClockOffset(offset);
     }
@@ -193,13 +193,13 @@ final class SimNode {
     }
 
     /** Lists so many founders in the node's file, as an operator does once a cluster has grown. */
-    void listFounders(int count) {
+    public void listFounders(int count) {
         config = at(
                 name(), IntStream.range(0, count).mapToObj(SimNode::addressOf).toList());
     }
 
     /** It takes effect at the next start. */
-    void retune(NodeConfig.Tuning tuning) {
+    public void retune(NodeConfig.Tuning tuning) {
         config = new NodeConfig(
                 config.id(),
                 config.listen(),

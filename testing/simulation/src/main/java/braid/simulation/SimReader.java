@@ -29,15 +29,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One reader of the client library, which reports all that it is given to the history. It opens at {@link #open}. */
-final class SimReader {
+public final class SimReader {
     /** The changes read so far, of all streams. */
-    final List<Write> changes = new ArrayList<>();
+    public final List<Write> changes = new ArrayList<>();
     /** Every cursor given so far: after each change and after each batch. */
-    final List<Cursor> cursors = new ArrayList<>();
+    public final List<Cursor> cursors = new ArrayList<>();
 
-    final SimHost host;
+    public final SimHost host;
     final Feed feed;
-    final ReadOptions options;
+    public final ReadOptions options;
     private final SimCluster cluster;
 
     private final BraidClient client;
@@ -54,7 +54,7 @@ final class SimReader {
     private boolean closed;
 
     /** Prepares to read some streams, or one other choice of {@link View#stream()}. */
-    SimReader(SimCluster cluster, SimHost host, BraidClient client, Feed feed, List<Integer> streams) {
+    public SimReader(SimCluster cluster, SimHost host, BraidClient client, Feed feed, List<Integer> streams) {
         this.cluster = cluster;
         this.host = host;
         this.client = client;
@@ -70,49 +70,49 @@ final class SimReader {
         }
     }
 
-    SimReader fromLatest() {
+    public SimReader fromLatest() {
         declareStart = Reading::startsAtLatest;
         options.from(Start.latest());
         return this;
     }
 
-    SimReader afterStamp(long stamp) {
+    public SimReader afterStamp(long stamp) {
         declareStart = reading -> reading.startsAfter(Position.passed(stamp));
         options.from(Start.afterStamp(stamp));
         return this;
     }
 
-    SimReader after(Cursor cursor) {
+    public SimReader after(Cursor cursor) {
         declareStart = reading -> reading.resumes(cursor);
         options.from(Start.after(Cursor.parse(cursor.toString())));
         return this;
     }
 
-    SimReader firstLayout() {
+    public SimReader firstLayout() {
         firstLayout = true;
         options.firstLayout();
         return this;
     }
 
-    SimReader via(SimNode node) {
+    public SimReader via(SimNode node) {
         pinnedTo = node;
         pinnedAddress = node.address();
         options.via(pinnedAddress);
         return this;
     }
 
-    SimReader untilNow() {
+    public SimReader untilNow() {
         options.untilNow();
         return this;
     }
 
     /** Closes after so many changes, even in the middle of a batch. */
-    SimReader limit(int count) {
+    public SimReader limit(int count) {
         limit = count;
         return this;
     }
 
-    SimReader open() {
+    public SimReader open() {
         for (int stream : streams) {
             readings.put(
                     stream,
@@ -123,12 +123,12 @@ final class SimReader {
     }
 
     /** Stops polling, or starts again. */
-    void setStalled(boolean value) {
+    public void setStalled(boolean value) {
         stalled = value;
         host.loop().execute(this::drain);
     }
 
-    void close() {
+    public void close() {
         readings.values().forEach(Reading::onAbandoned);
         closed = true;
         if (reader != null) {
@@ -136,11 +136,11 @@ final class SimReader {
         }
     }
 
-    boolean isOpen() {
+    public boolean isOpen() {
         return reader != null && !closed;
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return closed;
     }
 
@@ -148,17 +148,17 @@ final class SimReader {
         return !firstLayout;
     }
 
-    @Nullable
+    public @Nullable
     BraidException failure() {
         return failure;
     }
 
-    Cursor lastCursor() {
+    public Cursor lastCursor() {
         return cursors.get(cursors.size() - 1);
     }
 
     /** Returns whether it has come past every acknowledged write of its streams, or has a good reason not to. */
-    boolean isCaughtUp() {
+    public boolean isCaughtUp() {
         Feed now = cluster.feed(feed.id());
         return closed
                 || (pinnedTo != null && (pinnedTo.leaving || !pinnedTo.address().equals(pinnedAddress)))
@@ -269,7 +269,7 @@ final class SimReader {
         }
     }
 
-    Reading readingOf(int stream) {
+    public Reading readingOf(int stream) {
         return requireNonNull(readings.get(stream));
     }
 }

@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A consumer that builds a copy of one view from a snapshot, and can resume after any row or change that it has had. */
-final class SimSnapshotReader {
+public final class SimSnapshotReader {
     private final SimCluster cluster;
     private final SimHost host;
     private final BraidClient client;
@@ -33,7 +33,7 @@ final class SimSnapshotReader {
     private int openings;
     private boolean finished;
 
-    SimSnapshotReader(SimCluster cluster, SimHost host, BraidClient client, View view) {
+    public SimSnapshotReader(SimCluster cluster, SimHost host, BraidClient client, View view) {
         this.cluster = cluster;
         this.host = host;
         this.client = client;
@@ -46,7 +46,7 @@ final class SimSnapshotReader {
     }
 
     /** Goes on from its last cursor as far as the present. */
-    void finish() {
+    public void finish() {
         open(cursors.size(), Long.MAX_VALUE, true);
     }
 
@@ -58,7 +58,7 @@ final class SimSnapshotReader {
         }
     }
 
-    boolean isFinished() {
+    public boolean isFinished() {
         return finished;
     }
 
@@ -67,7 +67,7 @@ final class SimSnapshotReader {
         return failure;
     }
 
-    void verify() {
+    public void verify() {
         if (reading != null) {
             check(!finished || reading.isComplete(), "A reader finished within its snapshot", this);
             reading.verify(cluster.feed(view.feed()), finished);

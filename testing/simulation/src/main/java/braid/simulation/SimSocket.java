@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A simulated client's connection to a frontend: a stream of bytes, which arrive in segments of any size. */
-final class SimSocket {
+public final class SimSocket {
     private static final int SEGMENT_BYTES = 64 << 10;
 
     /** What a stream of bytes travels as. Tags 290 to 299. */
@@ -29,7 +29,7 @@ final class SimSocket {
     }
 
     /** Neither callback is called after {@link #close()}. {@code onClosed} gets the reason. */
-    static SimSocket dial(Host host, String address, Consumer<Bytes> onBytes, Consumer<String> onClosed) {
+    public static SimSocket dial(Host host, String address, Consumer<Bytes> onBytes, Consumer<String> onClosed) {
         Connection connection = host.network().connect(address, listener(onBytes, () -> {}, onClosed));
         return new SimSocket(connection, host.loop().random());
     }
@@ -53,7 +53,7 @@ final class SimSocket {
         };
     }
 
-    void send(Bytes bytes) {
+    public void send(Bytes bytes) {
         for (int sent = 0, size; sent < bytes.length(); sent += size) {
             size = Math.min(SEGMENT_BYTES, bytes.length() - sent);
             size = random.nextInt(8) == 0 ? 1 + random.nextInt(size) : size;
@@ -65,7 +65,7 @@ final class SimSocket {
         return connection.isWritable();
     }
 
-    void close() {
+    public void close() {
         connection.close();
     }
 }

@@ -33,10 +33,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A group whose workers read a feed from its start. With a database of its own it must get each change only once. */
-final class SimTeam {
+public final class SimTeam {
     private static final Duration SESSION = Duration.ofSeconds(2);
 
-    final List<Worker> workers = new ArrayList<>();
+    public final List<Worker> workers = new ArrayList<>();
     private final SimCluster cluster;
     private final String name;
     private final Feed feed;
@@ -45,7 +45,7 @@ final class SimTeam {
     private final TeamLosses losses;
     private TeamLog log;
 
-    SimTeam(SimCluster cluster, String name, Feed feed, boolean ownCursors) {
+    public SimTeam(SimCluster cluster, String name, Feed feed, boolean ownCursors) {
         this.cluster = cluster;
         this.name = name;
         this.feed = feed;
@@ -54,7 +54,7 @@ final class SimTeam {
         this.log = cluster.history.team(name, feed.id()).with(losses);
     }
 
-    Worker addWorker(UnaryOperator<GroupOptions> choice) {
+    public Worker addWorker(UnaryOperator<GroupOptions> choice) {
         // The earliest change would pass over what is trimmed before the first worker has joined.
         Start start = cluster.plan.trims() ? Start.afterStamp(Stamps.NONE) : Start.earliest();
         GroupOptions options =
@@ -69,7 +69,7 @@ final class SimTeam {
     }
 
     /** Empties the database, as if restored from before the first change. The workers must have stopped. */
-    void rewind() {
+    public void rewind() {
         check(database != null && workers.isEmpty(), "Only a stopped team with its own cursors can rewind");
         processed.clear();
         requireNonNull(database)
@@ -78,11 +78,11 @@ final class SimTeam {
         log = cluster.history.team(name + " rewound", feed.id());
     }
 
-    boolean hasProcessed(Write write) {
+    public boolean hasProcessed(Write write) {
         return processed.contains(write);
     }
 
-    boolean isCaughtUp() {
+    public boolean isCaughtUp() {
         return !losses.isOwedANotice() && (log.hasStopped() || firstMissing() == null);
     }
 
@@ -99,8 +99,8 @@ final class SimTeam {
                 .orElse(null);
     }
 
-    final class Worker {
-        final SimHost host = cluster.newHost(name + "-worker");
+    public final class Worker {
+        public final SimHost host = cluster.newHost(name + "-worker");
         private final BraidClient client = cluster.client(host);
         private final GroupOptions options;
         private @Nullable GroupWorker member;
@@ -118,17 +118,17 @@ final class SimTeam {
         }
 
         /** Stops polling, or starts again. The worker stays in its group. */
-        void setStalled(boolean value) {
+        public void setStalled(boolean value) {
             stalled = value;
             host.loop().execute(this::drain);
         }
 
-        void crash() {
+        public void crash() {
             workers.remove(this);
             host.crash();
         }
 
-        void leave() {
+        public void leave() {
             if (member == null || host.isPaused()) {
                 crash();
                 return;

@@ -13,30 +13,30 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A program that writes through the client library, and reports each write and its outcome to the history. */
-final class SimWriter {
+public final class SimWriter {
     /** A leader stamps an entry with the end of its tick. */
     private static final long STAMP_LEAD_MILLIS = 1_000;
 
-    final SimHost host;
+    public final SimHost host;
     private final SimCluster cluster;
     private final BraidClient client;
     private Consumer<ErrorCode> onRefused = code -> check(false, "A good write was refused for good", code);
     private int unanswered;
 
-    SimWriter(SimCluster cluster) {
+    public SimWriter(SimCluster cluster) {
         this.cluster = cluster;
         this.host = cluster.newHost("writer");
         this.client = cluster.client(host);
     }
 
     /** Passes final refusals to a listener. Otherwise one fails the run. */
-    SimWriter mayBeRefused(Consumer<ErrorCode> listener) {
+    public SimWriter mayBeRefused(Consumer<ErrorCode> listener) {
         onRefused = listener;
         return this;
     }
 
     /** Sends a put whose value ends in {@code filler}, or with null a delete. */
-    Write write(Table table, String key, @Nullable String filler) {
+    public Write write(Table table, String key, @Nullable String filler) {
         Write write = cluster.send(host.name(), table, key, filler);
         long sentAtMicros = cluster.world.nowMicros();
         unanswered++;
@@ -61,7 +61,7 @@ final class SimWriter {
         return write;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return unanswered == 0 || !host.isUp();
     }
 

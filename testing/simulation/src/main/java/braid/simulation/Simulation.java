@@ -337,7 +337,7 @@ public final class Simulation {
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 
-    static Tuning tuning(
+    public static Tuning tuning(
             int windowBytes,
             int windowsPerFile,
             int pageBytes,

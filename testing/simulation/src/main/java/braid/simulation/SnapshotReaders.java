@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Has the tables of a run keep their latest values, and brings consumers that start from snapshots of any view, stall within them
  * and resume. Once the faults have ended, a new snapshot must have the whole of every table, whatever has been trimmed.
  */
-final class SnapshotReaders implements Readers {
+public final class SnapshotReaders implements Readers {
     private final SimCluster cluster;
     private final Feed all;
     private final SimHost host;
@@ -79,7 +79,7 @@ final class SnapshotReaders implements Readers {
     }
 
     /** Returns whether every running replica has the files of latest values that it lists. */
-    static boolean areAllCopied(SimCluster cluster) {
+    public static boolean areAllCopied(SimCluster cluster) {
         return cluster.members().stream()
                 .filter(SimNode::isRunning)
                 .map(node -> node.node().shards())

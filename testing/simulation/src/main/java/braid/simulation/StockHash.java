@@ -6,14 +6,14 @@ import java.util.zip.CRC32;
 import org.apache.kafka.common.utils.Utils;
 
 /** The ways in which simulated producers choose a key's partition. */
-enum StockHash {
+public enum StockHash {
     JAVA,
     LIBRDKAFKA,
     SARAMA,
     /** A program's own rule. */
     CUSTOM;
 
-    int partitionOf(String key, int partitions) {
+    public int partitionOf(String key, int partitions) {
         byte[] bytes = key.getBytes(UTF_8);
         return switch (this) {
             case JAVA -> Utils.toPositive(Utils.murmur2(bytes)) % partitions;

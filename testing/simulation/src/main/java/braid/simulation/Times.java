@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Checks the times that clients are shown: each change has one, and a start by time passes over none that is due. */
-final class Times {
+public final class Times {
     /** After a loss, a write may be saved again. That can be at the same stamp, since stamps only count while the clocks are behind. */
     private record Saving(Write write, long stamp, boolean underALostShift) {}
 
@@ -36,17 +36,17 @@ final class Times {
     private List<Dates.Shift> lostShifts = List.of();
     private long calmAtMicros;
 
-    Times(List<SimNode> nodes) {
+    public Times(List<SimNode> nodes) {
         this.nodes = nodes;
     }
 
-    void onShown(Write write, long stamp, long millis) {
+    public void onShown(Write write, long stamp, long millis) {
         long first = shown.computeIfAbsent(savingOf(write, stamp, millis), unseen -> millis);
         check(first == millis, "A change has two times", write, first, millis);
     }
 
     /** A restore has given up these shifts, and with them every change that they dated. */
-    void onShiftsLost(List<Dates.Shift> shifts) {
+    public void onShiftsLost(List<Dates.Shift> shifts) {
         lostShifts = shifts;
         Map<Saving, Long> before = new LinkedHashMap<>(shown);
         shown.clear();

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Writers of all three protocols that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
-final class Traffic {
+public final class Traffic {
     private static final int MOST_REPLACED = 4;
     private static final int WRITERS = 2;
 
@@ -35,7 +35,7 @@ final class Traffic {
     private int sent;
 
     /** Makes the writers, and keeps their machines in {@code clients}. */
-    Traffic(SimCluster cluster, List<Table> tables, List<SimHost> clients) {
+    public Traffic(SimCluster cluster, List<Table> tables, List<SimHost> clients) {
         this.cluster = cluster;
         this.random = cluster.random();
         this.tables = tables;
@@ -57,7 +57,7 @@ final class Traffic {
     }
 
     /** Spreads bursts at random over some time, with at least so many writes in all, and returns when they come. */
-    List<Long> schedule(int writes, long overMicros) {
+    public List<Long> schedule(int writes, long overMicros) {
         List<Long> delays = new ArrayList<>();
         int largest = cluster.pick(List.of(12, 30, 100));
         for (int planned = 0; planned < writes; ) {
@@ -74,13 +74,13 @@ final class Traffic {
         return sent;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return writers.stream().allMatch(SimWriter::isDone)
                 && producers.stream().allMatch(SimKafkaProducer::isDone)
                 && overHttp.stream().allMatch(SimHttpWriter::isDone);
     }
 
-    void verify() {
+    public void verify() {
         overHttp.forEach(SimHttpWriter::verifyReceipts);
         producers.forEach(SimKafkaProducer::verify);
     }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedToFail.Judge.class)
-@interface ExpectedToFail {
+public @interface ExpectedToFail {
     String SYMPTOM = "the bug's symptom";
 
     final class Judge implements InvocationInterceptor {

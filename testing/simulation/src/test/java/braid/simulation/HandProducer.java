@@ -17,18 +17,18 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** A Kafka producer whose batches a test cuts and numbers. */
-final class HandProducer {
-    final SimKafkaClient client;
-    final long begunMillis;
+public final class HandProducer {
+    public final SimKafkaClient client;
+    public final long begunMillis;
     private final long id;
     private String frontend;
 
-    HandProducer(SimCluster cluster, String software, int node) {
+    public HandProducer(SimCluster cluster, String software, int node) {
         this(cluster, cluster.newHost("producer"), software, node);
     }
 
     /** Producers on one host go by one name. */
-    HandProducer(SimCluster cluster, SimHost host, String software, int node) {
+    public HandProducer(SimCluster cluster, SimHost host, String software, int node) {
         client = new SimKafkaClient(cluster, host);
         client.introduceAs(software);
         begunMillis = host.loop().wallMicros() / 1000;
@@ -39,36 +39,36 @@ final class HandProducer {
                 .producerId();
     }
 
-    static SimpleRecord record(long timestamp, String key, String value) {
+    public static SimpleRecord record(long timestamp, String key, String value) {
         return new SimpleRecord(
                 timestamp, Bytes.utf8(key).copy(), Bytes.utf8(value).copy());
     }
 
     /** Leaves its connection, so that the cluster cannot know which answers have arrived. */
-    void reconnect(int node) {
+    public void reconnect(int node) {
         client.close();
         frontend = SimNode.kafkaAddressOf(node);
     }
 
-    MemoryRecords numbered(int epoch, int sequence, SimpleRecord... records) {
+    public MemoryRecords numbered(int epoch, int sequence, SimpleRecord... records) {
         return MemoryRecords.withIdempotentRecords(Compression.NONE, id, (short) epoch, sequence, records);
     }
 
-    static MemoryRecords plain(SimpleRecord... records) {
+    public static MemoryRecords plain(SimpleRecord... records) {
         return MemoryRecords.withRecords(Compression.NONE, records);
     }
 
-    static TopicProduceData to(String topic, int partition, MemoryRecords batch) {
+    public static TopicProduceData to(String topic, int partition, MemoryRecords batch) {
         var data = new PartitionProduceData().setIndex(partition).setRecords(batch);
         return new TopicProduceData().setName(topic).setPartitionData(List.of(data));
     }
 
     /** Sends one request, and returns the answer for its first topic. */
-    CompletableFuture<PartitionProduceResponse> send(TopicProduceData... topics) {
+    public CompletableFuture<PartitionProduceResponse> send(TopicProduceData... topics) {
         return send(-1, topics);
     }
 
-    CompletableFuture<PartitionProduceResponse> send(int acks, TopicProduceData... topics) {
+    public CompletableFuture<PartitionProduceResponse> send(int acks, TopicProduceData... topics) {
         var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
         request.topicData().addAll(Arrays.asList(topics));
         return client.call(frontend, request, 9, ProduceResponseData.class)

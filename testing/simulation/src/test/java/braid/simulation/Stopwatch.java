@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
  * Puts a steady load on a story's cluster, and times each write until it is acknowledged and every team has it. A team
  * reads all streams, and holds each at a hand-off until its givers have come that far.
  */
-final class Stopwatch {
+public final class Stopwatch {
     private static final long WRITES_APART_MICROS = 10_000;
 
     private static final class Timed {
@@ -44,7 +44,7 @@ final class Stopwatch {
     private int writesInAStep = 1;
     private int written;
 
-    Stopwatch(Story story, int writers, int teams) {
+    public Stopwatch(Story story, int writers, int teams) {
         this.story = story;
         this.teams = teams;
         this.writers = IntStream.range(0, writers)
@@ -55,18 +55,18 @@ final class Stopwatch {
     }
 
     /** Has each writer send so many values in each step from now on, which end in these fillers in turn. */
-    void setLoad(int writes, List<String> valueFillers) {
+    public void setLoad(int writes, List<String> valueFillers) {
         writesInAStep = writes;
         fillers = valueFillers;
     }
 
     /** Lets some time pass, and returns the longest wait in it. Writes that still wait count with their wait so far. */
-    Duration longestWaitIn(Duration span) {
+    public Duration longestWaitIn(Duration span) {
         return Duration.ofMillis(waitsIn(span).max().orElseThrow() / 1000);
     }
 
     /** Does the same, but leaves out the slowest hundredth. */
-    Duration p99In(Duration span) {
+    public Duration p99In(Duration span) {
         long[] waits = waitsIn(span).sorted().toArray();
         return Duration.ofMillis(waits[waits.length * 99 / 100] / 1000);
     }

@@ -42,24 +42,24 @@ import org.junit.jupiter.api.AfterEach;
  * What scenario tests are told with: a cluster with the table {@code orders} and the feed {@code changes} over it.
  * Whatever a test asserts itself, all that its clients saw is held to every promise at its end.
  */
-abstract class Story {
-    static final Tuning SMALL = tuning(4_096, 4, 1_024, 64 << 10);
+public abstract class Story {
+    public static final Tuning SMALL = tuning(4_096, 4, 1_024, 64 << 10);
 
-    final World world = new World(1);
-    final SimNetwork network = world.network();
-    SimCluster cluster;
-    Table orders;
-    Feed changes;
-    SimWriter writer;
+    public final World world = new World(1);
+    public final SimNetwork network = world.network();
+    public SimCluster cluster;
+    public Table orders;
+    public Feed changes;
+    public SimWriter writer;
     private SimHost readerHost;
     private BraidClient readerClient;
     private boolean loadOn;
 
-    void start(int nodes, int shards, int partitions, int streams) {
+    public void start(int nodes, int shards, int partitions, int streams) {
         start(new Plan(nodes, shards, Policy.DEFAULT, SMALL), partitions, streams);
     }
 
-    void start(Plan plan, int partitions, int streams) {
+    public void start(Plan plan, int partitions, int streams) {
         cluster = new SimCluster(world, plan);
         orders = cluster.createTable("orders", partitions, "");
         changes = cluster.createFeed("changes", List.of("orders"), List.of(), streams);
@@ -74,7 +74,7 @@ abstract class Story {
         cluster.verify();
     }
 
-    static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+    public static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
         return Simulation.tuning(
                 windowBytes,
                 windowsPerFile,
@@ -84,22 +84,22 @@ abstract class Story {
                 Tuning.DEFAULT.catalogBytesBeforePruning());
     }
 
-    static Policy keeping(Duration retention) {
+    public static Policy keeping(Duration retention) {
         return new Policy(retention, 0, Policy.DEFAULT.replaceAfter());
     }
 
-    static void assertRefused(ErrorCode code, Runnable attempt) {
+    public static void assertRefused(ErrorCode code, Runnable attempt) {
         assertThatThrownBy(attempt::run)
                 .isInstanceOfSatisfying(
                         BraidException.class, why -> assertThat(why.code()).isEqualTo(code));
     }
 
-    Write save(String key) {
+    public Write save(String key) {
         return save(1, i -> key).get(0);
     }
 
     /** Sends writes all at once, and waits until they are acknowledged. */
-    List<Write> save(int count, IntFunction<String> keys) {
+    public List<Write> save(int count, IntFunction<String> keys) {
         List<Write> writes = IntStream.range(0, count)
                 .mapToObj(i -> writer.write(orders, keys.apply(i), "value"))
                 .toList();
@@ -108,27 +108,27 @@ abstract class Story {
     }
 
     /** Sends a write every 10 ms, until {@link #stopLoad()}. */
-    void startLoad(IntFunction<String> keys) {
+    public void startLoad(IntFunction<String> keys) {
         loadOn = true;
         keepWriting(keys, 0);
     }
 
-    void stopLoad() {
+    public void stopLoad() {
         loadOn = false;
         world.runUntil(writer::isDone);
     }
 
-    String keyIn(int shard) {
+    public String keyIn(int shard) {
         return keyWhosePartition(partition -> orders.foundingShardOf(partition) == shard);
     }
 
     /** Returns a key of a stream in the feed's first layout. */
-    String keyOfStream(int stream) {
+    public String keyOfStream(int stream) {
         return keyWhosePartition(partition -> changes.streamOf(PartitionIds.of(orders.id(), partition), 0) == stream);
     }
 
     /** Moves a key's partition to a stream. */
-    CompletableFuture<Reshaped> move(String key, int stream) {
+    public CompletableFuture<Reshaped> move(String key, int stream) {
         int partition = orders.partitionOf(Bytes.utf8(key));
         return cluster.operator
                 .admin()
@@ -144,7 +144,7 @@ abstract class Story {
     }
 
     /** Returns an unopened reader of these streams of {@code changes}, or with none of the whole feed. */
-    SimReader reader(int... streams) {
+    public SimReader reader(int... streams) {
         List<Integer> choice = streams.length == 0
                 ? List.of(View.WHOLE_FEED)
                 : Arrays.stream(streams).boxed().toList();
@@ -152,7 +152,7 @@ abstract class Story {
     }
 
     /** Returns an unopened reader of every stream, with a client of its own. */
-    SimReader team() {
+    public SimReader team() {
         SimHost host = cluster.newHost("team");
         return new SimReader(
                 cluster,
@@ -162,14 +162,14 @@ abstract class Story {
                 IntStream.range(0, changes.streams()).boxed().toList());
     }
 
-    SimReader readToEnd(SimReader unopened) {
+    public SimReader readToEnd(SimReader unopened) {
         unopened.untilNow().open();
         world.runUntil(unopened::isClosed);
         return unopened;
     }
 
     /** Reads to the end outside the checked history. */
-    List<Change> read(ReadOptions options) {
+    public List<Change> read(ReadOptions options) {
         List<Change> changes = new ArrayList<>();
         try (Reader reader = world.await(cluster.operator.openReader(options))) {
             await(() -> {
@@ -182,32 +182,32 @@ abstract class Story {
         return changes;
     }
 
-    void awaitCaughtUp(SimReader... readers) {
+    public void awaitCaughtUp(SimReader... readers) {
         await(() -> Arrays.stream(readers).allMatch(SimReader::isCaughtUp));
     }
 
-    void awaitHealth() {
+    public void awaitHealth() {
         await(cluster::isHealthy);
     }
 
-    Duration await(BooleanSupplier condition) {
+    public Duration await(BooleanSupplier condition) {
         return cluster.await("the story to go on", condition, cluster::toString);
     }
 
-    void pass(int seconds) {
+    public void pass(int seconds) {
         world.runFor(Duration.ofSeconds(seconds));
     }
 
-    SimNode node(int id) {
+    public SimNode node(int id) {
         return cluster.nodes.get(id);
     }
 
-    SimNode leaderOf(int shard) {
+    public SimNode leaderOf(int shard) {
         await(() -> cluster.leaderOf(shard).isPresent());
         return cluster.leaderOf(shard).orElseThrow();
     }
 
-    SimNode followerOf(int shard) {
+    public SimNode followerOf(int shard) {
         SimNode leader = leaderOf(shard);
         return cluster.replicasOf(shard).stream()
                 .filter(node -> node != leader)
@@ -215,7 +215,7 @@ abstract class Story {
                 .orElseThrow();
     }
 
-    List<SimDisk.Image> backUp() {
+    public List<SimDisk.Image> backUp() {
         cluster.nodes.forEach(node -> node.host.kill());
         List<SimDisk.Image> copies =
                 cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
@@ -224,7 +224,7 @@ abstract class Story {
         return copies;
     }
 
-    void restore(List<SimDisk.Image> copies, Duration clockOffset) {
+    public void restore(List<SimDisk.Image> copies, Duration clockOffset) {
         cluster.nodes.forEach(node -> node.host.kill());
         List<SimDisk.Image> named = Restorer.named(world, copies);
         for (SimNode node : cluster.nodes) {
@@ -236,12 +236,12 @@ abstract class Story {
     }
 
     /** Cuts a node off from the other nodes, but not from clients. */
-    void cutFromPeers(SimNode node) {
+    public void cutFromPeers(SimNode node) {
         cluster.nodes.forEach(other -> network.cut(node.name(), other.name()));
     }
 
     /** Loses every change of the catalog on its way to these nodes, and any messages of other types that are named. */
-    void keepCatalogFrom(List<SimNode> nodes, String... otherTypes) {
+    public void keepCatalogFrom(List<SimNode> nodes, String... otherTypes) {
         List<String> names = nodes.stream().map(SimNode::name).toList();
         network.intercept((from, to, envelope, wire) -> {
             String type = envelope.message().getClass().getSimpleName(); // The classes are not public.
@@ -254,7 +254,7 @@ abstract class Story {
         });
     }
 
-    long sum(ToLongFunction<SimNode> figure) {
+    public long sum(ToLongFunction<SimNode> figure) {
         return cluster.nodes.stream().mapToLong(figure).sum();
     }
 

@@ -4,28 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
+import braid.simulation.http.HttpCutTest;
+import braid.simulation.loss.LostGroupsTest;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 
 /** Begins stories about shard 1, with an HTTP worker whose group, node and other stream are those of shard 0. */
-final class TwoStreamWorker {
-    final String group;
+public final class TwoStreamWorker {
+    public final String group;
     private final Story story;
     private final int node;
 
-    TwoStreamWorker(Story story) {
+    public TwoStreamWorker(Story story) {
         this(story, 0);
     }
 
     /** Makes one whose group and node are those of any shard. */
-    TwoStreamWorker(Story story, int shard) {
+    public TwoStreamWorker(Story story, int shard) {
         this.story = story;
         this.group = LostGroupsTest.groupIn(shard, "team");
         this.node = 3 * shard;
     }
 
     /** Returns the request for a page, once the stream of shard 1 has expired. */
-    String joinBeforeAnExpiry() {
+    public String joinBeforeAnExpiry() {
         story.start(new Plan(6, 2, Story.keeping(Duration.ofSeconds(10)), Story.SMALL), 20, 2);
         String read = join("1h");
         Write doomed = story.save(story.keyIn(1));
@@ -39,7 +41,7 @@ final class TwoStreamWorker {
     }
 
     /** Asks for a page once the stream of shard 1 has expired, and the other has a change. */
-    JsonNode readBesideAnExpiry(int limit, int delayMillis) {
+    public JsonNode readBesideAnExpiry(int limit, int delayMillis) {
         String read = joinBeforeAnExpiry();
         story.save(story.keyIn(0));
         story.cluster.replicasOf(1).forEach(node -> story.network.delay(node.name(), Duration.ofMillis(delayMillis)));
@@ -48,7 +50,7 @@ final class TwoStreamWorker {
     }
 
     /** Returns a page. Shard 1 has since lost its majority, and the session has ended. */
-    JsonNode readBeforeAnOutage(boolean isLost) {
+    public JsonNode readBeforeAnOutage(boolean isLost) {
         story.start(6, 2, 20, 2);
         String read = join("10s") + "&until_now=true";
         put(1, "kept");
@@ -64,7 +66,7 @@ final class TwoStreamWorker {
     }
 
     /** Returns the replica of shard 1 that lacks the change. */
-    SimNode writeWhatWillBeLost() {
+    public SimNode writeWhatWillBeLost() {
         story.pass(1);
         SimNode survivor = story.followerOf(1);
         story.network.isolate(survivor.name());
@@ -72,19 +74,19 @@ final class TwoStreamWorker {
         return survivor;
     }
 
-    void loseAllBut(SimNode survivor) {
+    public void loseAllBut(SimNode survivor) {
         story.cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
         story.network.blackHoleConnections(survivor.name());
         story.network.heal();
         story.pass(3);
     }
 
-    void recover() {
+    public void recover() {
         story.world.await(ForcedRecovery.ofShard(story.cluster.operator.admin(), 1));
         story.pass(1);
     }
 
-    void put(int shard, String value) {
+    public void put(int shard, String value) {
         story.world.await(story.cluster
                 .client(story.cluster.newHost("writer"))
                 .writer()
@@ -92,24 +94,24 @@ final class TwoStreamWorker {
     }
 
     /** Returns the new worker's request for a page. */
-    String join(String session) {
+    public String join(String session) {
         String body = "{\"feed\": \"changes\", \"session\": \"" + session + "\"}";
         JsonNode joined = call("POST /v1/groups/" + group + "/workers", body);
         return "GET /v1/feeds/changes/changes?group=" + group + "&worker="
                 + joined.required("worker").asText();
     }
 
-    JsonNode commit(JsonNode page) {
+    public JsonNode commit(JsonNode page) {
         return call(
                 "POST /v1/groups/" + group + "/checkpoints",
                 page.required("commit").toString());
     }
 
-    JsonNode call(String request, String body) {
+    public JsonNode call(String request, String body) {
         return callAt(node, request, body);
     }
 
-    JsonNode callAt(int asked, String request, String body) {
+    public JsonNode callAt(int asked, String request, String body) {
         StringBuilder heard = HttpCutTest.ask(story.cluster, asked, request, body);
         story.await(() -> heard.toString().contains("}\n"));
         return SimHttp.parse(heard.substring(heard.indexOf("{")));

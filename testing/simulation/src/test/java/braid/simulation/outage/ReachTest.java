@@ -1,0 +1,62 @@
+package braid.simulation.outage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.simulation.SimNode;
+import braid.simulation.Story;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which nodes say that they cannot serve. Nodes 0 to 2 and 3 to 5 are the two replica sets. */
+final class ReachTest extends Story {
+    private final Set<Integer> everInTrouble = new TreeSet<>();
+
+    @BeforeEach
+    void startUnderLoad() {
+        start(6, 12, 500, 4);
+        for (SimNode node : cluster.nodes) {
+            node.node().reach().onChange(() -> everInTrouble.add(node.id()));
+        }
+        startLoad(i -> "key" + i);
+        pass(8);
+    }
+
+    @Test
+    void oneThatHearsNobodyDoes() {
+        cluster.nodes.forEach(other -> network.cutOneWay(other.name(), node(4).name()));
+        assertOnlyOneInTrouble(4);
+    }
+
+    @Test
+    void oneThatNobodyHearsDoes() {
+        cluster.nodes.forEach(other -> network.cutOneWay(node(4).name(), other.name()));
+        assertOnlyOneInTrouble(4);
+    }
+
+    @Test
+    void oneThatIsCutFromItsReplicaSetDoesThoughItReachesMostNodes() {
+        List.of(3, 5).forEach(other -> network.cut(node(4).name(), node(other).name()));
+        assertOnlyOneInTrouble(4);
+    }
+
+    @Test
+    void noneDoesWhenAShardIsDownForAll() {
+        List.of(3, 4).forEach(id -> node(id).host.pause());
+        pass(5);
+        assertThat(everInTrouble).isEmpty();
+    }
+
+    private void assertOnlyOneInTrouble(int id) {
+        pass(1);
+        assertThat(node(id).node().reach().trouble())
+                .hasValueSatisfying(why -> assertThat(why).hasMessageContaining("Node " + id + " cannot reach"));
+        pass(3);
+        network.heal();
+        pass(1);
+        assertThat(node(id).node().reach().trouble()).isEmpty();
+        assertThat(everInTrouble).containsExactly(id);
+    }
+}

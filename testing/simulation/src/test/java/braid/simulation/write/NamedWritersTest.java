@@ -1,0 +1,273 @@
+package braid.simulation.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import braid.client.Admin;
+import braid.client.Change;
+import braid.client.NamedWriter;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.OpenWriter;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
+import braid.protocol.NamedWriterProtocol.WriterInfo;
+import braid.simulation.SimCluster;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimHttp;
+import braid.simulation.SimNode;
+import braid.simulation.Story;
+import braid.testing.SimDisk;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a name keeps, and for how long. {@link braid.simulation.RivalWriters} has the races. */
+class NamedWritersTest extends Story {
+    @Test
+    void marksOutlastRetentionRestartsAndEmptyDisks() {
+        start(new Plan(3, 3, keeping(Duration.ofSeconds(5)), SMALL), 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 100);
+        world.await(first.checkpoint(Bytes.utf8("state")));
+        copy(first, 100, 200);
+        pass(30);
+        assertThat(saved()).isEmpty();
+        for (SimNode node : cluster.nodes) {
+            SimDisk.Image empty = cluster.newHost("blank").disk().copy();
+            node.host.crash();
+            node.host.disk().restore(empty);
+            node.restart();
+            awaitHealth();
+            pass(2);
+        }
+
+        NamedWriter second = open();
+        copy(second, 100, 210);
+
+        assertThat(second.lastCheckpoint()).contains(new Checkpoint(position(99), Bytes.utf8("state")));
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(200, 210));
+    }
+
+    @Test
+    void aRestoreIsToldUntilACheckpointIsSavedAndCopyingAgainFillsTheGap() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 50);
+        world.await(first.checkpoint(Bytes.EMPTY));
+        List<SimDisk.Image> backup = backUp();
+        NamedWriter lost = open();
+        copy(lost, 50, 100);
+        restore(backup, Duration.ZERO);
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> copy(first, 50, 60));
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(lost.checkpoint(Bytes.EMPTY)));
+        assertThat(open().hasLostHistory()).isTrue();
+        NamedWriter told = open();
+        assertThat(told.hasLostHistory()).isTrue();
+        assertThat(told.epoch()).isGreaterThan(lost.epoch());
+        copy(told, 0, 100);
+        world.await(told.checkpoint(Bytes.EMPTY));
+
+        assertThat(open().hasLostHistory()).isFalse();
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, 100));
+    }
+
+    @Test
+    void afterALossNoHttpRequestPassesTheFirstByTheOldCheckpoint() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 10);
+        world.await(first.checkpoint(Bytes.EMPTY));
+        restore(backUp(), Duration.ZERO);
+        String write = "POST /v1/tables/orders/changes?as=outbox&epoch=" + open().epoch() + "&after=";
+        String line = "{\"position\": \"%04d\", \"key\": \"k\", \"value\": \"v\"}";
+
+        assertThat(errorOf(write + "0004", line.formatted(5))).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(errorOf(write, line.formatted(4))).isNull();
+        assertThat(errorOf(write + "0005", line.formatted(6))).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(errorOf(write + "0004", line.formatted(5))).isNull();
+    }
+
+    @Test
+    void aDroppedNameIsNotListedAndStartsAnewWithAHigherEpoch() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 10);
+        world.await(first.checkpoint(Bytes.utf8("state")));
+        assertThat(list())
+                .extracting(WriterInfo::name, WriterInfo::epoch, WriterInfo::position, WriterInfo::stateBytes)
+                .containsExactly(tuple("outbox", first.epoch(), position(9), 5));
+
+        world.await(cluster.operator.namedWriters().drop("outbox"));
+
+        assertThat(list()).isEmpty();
+        IntStream.range(0, 3)
+                .forEach(shard -> assertThat(SimCluster.shardOn(leaderOf(shard), shard)
+                                .registers()
+                                .under("writer/"))
+                        .isEmpty());
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> copy(first, 10, 11));
+        NamedWriter second = open();
+        assertThat(second.epoch()).isGreaterThan(first.epoch());
+        assertThat(second.lastCheckpoint()).isEmpty();
+        copy(second, 0, 10);
+        assertThat(saved()).hasSize(20);
+    }
+
+    @Test
+    void aChangeForATableThatWasMadeAnewIsNotTakenForARepeat() {
+        start(3, 3, 20, 1);
+        Admin admin = cluster.operator.admin();
+        world.await(admin.createTable("stock", 20, "", 1));
+        NamedWriter first = open();
+        first.put("stock", Bytes.utf8("key"), Bytes.utf8("0"), position(0));
+        copy(first, 1, 50);
+        world.await(admin.previewDropTable("stock").thenCompose(admin::dropTable));
+        pass(5);
+        world.await(admin.createTable("stock", 7, "", 1));
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> copy(first, 50, 60));
+        NamedWriter second = open();
+        second.put("stock", Bytes.utf8("key"), Bytes.utf8("0"), position(0));
+        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(second.checkpoint(Bytes.EMPTY)));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            NamedWriter next = open();
+            copy(next, 1, 60);
+            next.put("stock", Bytes.utf8("key"), Bytes.utf8("0"), position(60));
+            world.await(next.flush());
+        }
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(1, 60));
+        assertThat(read(ReadOptions.feed("stock").from(Start.earliest()).untilNow()))
+                .hasSize(1);
+    }
+
+    @Test
+    void nothingIsSavedBehindAWriteThatFailed() {
+        start(3, 1, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 1);
+        first.put("missing", Bytes.utf8("key"), Bytes.utf8("1"), position(1));
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> copy(first, 2, 10));
+        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(first.checkpoint(Bytes.EMPTY)));
+        pass(2);
+        assertThat(saved()).containsExactly(0);
+        assertThat(open().lastCheckpoint()).isEmpty();
+    }
+
+    @Test
+    void lateCopiesOfAnOpeningAndOfACheckpointDoNothing() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        NamedWriter second = open();
+        copy(second, 0, 5);
+        world.await(second.checkpoint(Bytes.utf8("old")));
+        world.await(second.checkpoint(Bytes.utf8("new")));
+
+        world.await(cluster.operator.call(new OpenWriter("outbox", 0, 1)));
+        world.await(cluster.operator.call(new OpenWriter("outbox", first.epoch(), 1)));
+        world.await(cluster.operator.call(new OpenWriter("outbox", second.epoch(), 1)));
+        world.await(cluster.operator.call(
+                new SaveCheckpoint("outbox", second.epoch(), 1, new Checkpoint(position(4), Bytes.utf8("old")))));
+
+        copy(second, 5, 10);
+        assertRefused(ErrorCode.FENCED, () -> copy(first, 0, 20));
+        assertThat(open().lastCheckpoint()).map(Checkpoint::state).contains(Bytes.utf8("new"));
+    }
+
+    @Test
+    void aCheckpointKeepsItsPositionUntilChangesComeAndMayThenGoBack() {
+        start(3, 3, 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 10);
+        world.await(first.checkpoint(Bytes.EMPTY));
+        world.await(open().checkpoint(Bytes.utf8("idle")));
+        NamedWriter again = open();
+        assertThat(again.lastCheckpoint()).contains(new Checkpoint(position(9), Bytes.utf8("idle")));
+
+        world.await(again.checkpoint(Bytes.utf8("starting over")));
+        copy(again, 0, 5);
+        world.await(again.checkpoint(Bytes.utf8("half")));
+
+        assertThat(open().lastCheckpoint()).contains(new Checkpoint(position(4), Bytes.utf8("half")));
+    }
+
+    @Test
+    void badInputIsRefusedAndLeavesTheWriterAtWork() {
+        start(3, 2, 20, 1);
+        NamedWriter own = open();
+        copy(own, 5, 6);
+
+        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> world.await(cluster.operator.openNamedWriter("a/b")));
+        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> copy(own, 5, 6));
+        assertRefused(
+                ErrorCode.INVALID_ARGUMENT, () -> own.delete("orders", Bytes.utf8("key"), Bytes.utf8("9".repeat(65))));
+        assertRefused(
+                ErrorCode.TOO_LARGE,
+                () -> world.await(own.checkpoint(Bytes.of(new byte[Limits.WRITER_STATE_BYTES + 1]))));
+
+        copy(own, 6, 7);
+        world.await(own.checkpoint(Bytes.of(new byte[Limits.WRITER_STATE_BYTES])));
+        assertThat(saved()).containsExactlyInAnyOrder(5, 6);
+    }
+
+    @Test
+    void aNameBeyondTheLimitIsRefusedUntilAnotherIsDropped() {
+        start(new Plan(1, 2, Policy.DEFAULT, SMALL), 20, 1);
+        world.await(Futures.all(IntStream.range(0, Limits.NAMED_WRITERS - 1)
+                .mapToObj(i -> cluster.operator.openNamedWriter("name" + i).thenAccept(NamedWriter::close))
+                .toList()));
+        world.await(cluster.operator.openNamedWriter("last"));
+
+        assertRefused(ErrorCode.TOO_LARGE, this::open);
+        world.await(cluster.operator.namedWriters().drop("name7"));
+        copy(open(), 0, 1);
+        assertThat(list()).hasSize(Limits.NAMED_WRITERS);
+    }
+
+    private NamedWriter open() {
+        return world.await(cluster.client(cluster.newHost("copier")).openNamedWriter("outbox"));
+    }
+
+    private ErrorCode errorOf(String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        SimHttp http = new SimHttp(cluster, "http");
+        http.host.loop().execute(() -> http.call(request, body, answer::complete));
+        return SimHttp.errorIn(world.await(answer));
+    }
+
+    private List<WriterInfo> list() {
+        return world.await(cluster.operator.namedWriters().list());
+    }
+
+    private void copy(NamedWriter own, int from, int to) {
+        IntStream.range(from, to)
+                .forEach(i -> own.put("orders", Bytes.utf8("key" + i), Bytes.utf8("" + i), position(i)));
+        world.await(own.flush());
+    }
+
+    private List<Integer> saved() {
+        return read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()).stream()
+                .map(Change::valueText)
+                .map(Integer::valueOf)
+                .toList();
+    }
+
+    private static List<Integer> numbers(int from, int to) {
+        return IntStream.range(from, to).boxed().toList();
+    }
+
+    private static Bytes position(int number) {
+        return Bytes.utf8("%04d".formatted(number));
+    }
+}
