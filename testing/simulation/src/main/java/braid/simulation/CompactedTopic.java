@@ -72,7 +72,8 @@ public final class CompactedTopic implements Readers {
     private boolean settled;
 
     /** Without rules the topic is not compacted, and its retention must outlast the run. */
-    public CompactedTopic(SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
+    public CompactedTopic(
+            SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
         this.cluster = cluster;
         this.random = cluster.random();
         this.client = new SimKafkaClient(cluster, cluster.newHost("compacted"));

@@ -155,7 +155,8 @@ public final class SimKafkaClient {
                         reply.responses().iterator().next().partitionResponses().get(0));
     }
 
-    public <R extends ApiMessage> CompletableFuture<R> call(String address, ApiMessage request, int version, Class<R> reply) {
+    public <R extends ApiMessage> CompletableFuture<R> call(
+            String address, ApiMessage request, int version, Class<R> reply) {
         if (!software.isEmpty() && !wires.containsKey(address)) {
             var hello =
                     new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1");

@@ -33,8 +33,7 @@ public final class SimNode {
     /** What the release that it starts with speaks. */
     public Versions release = Versions.OF_THIS_RELEASE;
     /** If set, it may stop because its release is too old, and then this runs. */
-    public @Nullable
-    Runnable whenTooOld;
+    public @Nullable Runnable whenTooOld;
 
     private final World world;
     private final Consumer<Node> onStarted;

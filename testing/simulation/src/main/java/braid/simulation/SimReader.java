@@ -148,8 +148,7 @@ public final class SimReader {
         return !firstLayout;
     }
 
-    public @Nullable
-    BraidException failure() {
+    public @Nullable BraidException failure() {
         return failure;
     }
 

@@ -81,7 +81,8 @@ class ProducerOrderTest extends ClusterFixture {
     /** Two connections of sarama are two producers, and those of kafka-go may be one. */
     @ParameterizedTest
     @CsvSource({"any-program,INVALID_RECORD", "sarama,NONE"})
-    void spreadKeysKeepTheirOrderOrFailIfOneProducerHasSeveralConnections(String clientId, Errors expected) throws Exception {
+    void spreadKeysKeepTheirOrderOrFailIfOneProducerHasSeveralConnections(String clientId, Errors expected)
+            throws Exception {
         String topic = "pooled-" + clientId;
         cluster.createTable(topic, 4);
         try (Wire one = new Wire(cluster.nodes.kafkaAddress(0));
