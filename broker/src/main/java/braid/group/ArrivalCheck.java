@@ -1,9 +1,10 @@
 package braid.group;
 
+import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.Cursor;
-import braid.peer.NodeContext;
 import braid.shard.loss.LossJudge;
 import java.util.HashMap;
 import java.util.List;
@@ -18,21 +19,23 @@ final class ArrivalCheck {
 
     private record Verdict(Cursor cursor, List<Recovery> after, boolean survived) {}
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Catalog catalog;
     private final LossJudge judge;
     private final Runnable askAgain;
     private final Map<Integer, Verdict> byStream = new HashMap<>();
 
     /** Makes a check that runs {@code askAgain} when an answer may have changed. */
-    ArrivalCheck(NodeContext context, LossJudge judge, Runnable askAgain) {
-        this.context = context;
+    ArrivalCheck(Loop loop, Catalog catalog, LossJudge judge, Runnable askAgain) {
+        this.loop = loop;
+        this.catalog = catalog;
         this.judge = judge;
         this.askAgain = askAgain;
     }
 
     /** Returns false also while the cursor's shards are being asked. */
     boolean hasSurvived(Cursor cursor) {
-        List<Recovery> recoveries = context.catalog().recoveries();
+        List<Recovery> recoveries = catalog.recoveries();
         if (cursor.recoveries() == recoveries.size()) {
             return true;
         }
@@ -43,13 +46,13 @@ final class ArrivalCheck {
         Verdict open = new Verdict(cursor, recoveries, false);
         byStream.put(cursor.stream(), open);
         Futures.whenDone(
-                context.loop(),
-                context.catalog().refresh().thenCompose(fresh -> judge.survived(cursor)),
+                loop,
+                catalog.refresh().thenCompose(fresh -> judge.survived(cursor)),
                 survived -> {
                     byStream.replace(cursor.stream(), open, new Verdict(cursor, recoveries, survived));
-                    context.loop().execute(askAgain);
+                    loop.execute(askAgain);
                 },
-                unknown -> context.loop().schedule(RETRY_MICROS, () -> {
+                unknown -> loop.schedule(RETRY_MICROS, () -> {
                     byStream.remove(cursor.stream(), open);
                     askAgain.run();
                 }));

@@ -75,7 +75,7 @@ final class Coordinator {
         this.passes = passes;
         this.shard = shard;
         this.name = name;
-        this.reports = new Reports(new ArrivalCheck(context, judge, () -> {
+        this.reports = new Reports(new ArrivalCheck(context.loop(), context.catalog(), judge, () -> {
             if (!stopped) {
                 react();
             }

@@ -176,7 +176,7 @@ public final class Shards {
                         (long) WINDOWS_PER_KEPT_SEGMENT
                                 * context.config().tuning().windowBytes(),
                         context.config().tuning().keptFromBytesPerSecond());
-        new StrayHistory(context, this).start();
+        new StrayHistory(context.loop(), context.catalog(), context.self(), this).start();
         new JournalExpiry(context.loop(), context.catalog(), this).start();
         // A window takes about half its size on disk.
         this.diskSpace =

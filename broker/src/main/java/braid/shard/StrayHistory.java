@@ -1,8 +1,9 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
 import braid.catalog.Schema;
+import braid.host.Loop;
 import braid.link.Futures;
-import braid.peer.NodeContext;
 import java.io.IOException;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,12 +16,16 @@ import java.util.function.Predicate;
 final class StrayHistory {
     private static final long RETRY_MICROS = 1_000_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Catalog catalog;
+    private final int self;
     private final Shards shards;
     private final Set<Integer> ownerless = new TreeSet<>();
 
-    StrayHistory(NodeContext context, Shards shards) {
-        this.context = context;
+    StrayHistory(Loop loop, Catalog catalog, int self, Shards shards) {
+        this.loop = loop;
+        this.catalog = catalog;
+        this.self = self;
         this.shards = shards;
     }
 
@@ -38,20 +43,20 @@ final class StrayHistory {
             shards.storage.open(shard, null).delete();
         }
         if (!ownerless.isEmpty()) {
-            context.loop().schedule(RETRY_MICROS, this::askTheCatalog);
+            loop.schedule(RETRY_MICROS, this::askTheCatalog);
         }
     }
 
     private void askTheCatalog() {
         Futures.whenDone(
-                context.loop(),
-                context.catalog().refresh(),
+                loop,
+                catalog.refresh(),
                 fresh -> deleteWhere(this::hasMovedAway),
-                refusal -> context.loop().schedule(RETRY_MICROS, this::askTheCatalog));
+                refusal -> loop.schedule(RETRY_MICROS, this::askTheCatalog));
     }
 
     private boolean hasMovedAway(int shard) {
-        Schema.Holding holding = context.catalog().get(Schema.HOLDING, shard);
-        return holding != null && !holding.nodes().contains(context.self());
+        Schema.Holding holding = catalog.get(Schema.HOLDING, shard);
+        return holding != null && !holding.nodes().contains(self);
     }
 }

@@ -2,9 +2,9 @@ package braid.topic;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.model.Partitioner;
 import braid.model.Stamps;
-import braid.peer.NodeContext;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -26,14 +26,14 @@ final class Partitioners {
 
     private Partitioners() {}
 
-    static void serve(NodeContext context, Shards shards) {
+    static void serve(Catalog catalog, Shards shards) {
         shards.serve(
                 ReadPartitioners.class,
                 (shard, read) -> shard.closeForRecord()
                         .thenApply(stamp -> inUse(
                                 shard,
                                 read.table(),
-                                Stamps.toMillis(stamp) - context.catalog().retentionMillis())));
+                                Stamps.toMillis(stamp) - catalog.retentionMillis())));
     }
 
     private static PartitionersInUse inUse(Shard shard, long table, long keptSinceMillis) {

@@ -6,10 +6,11 @@ import braid.history.Copies;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.history.Outline;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.shard.CopyPace;
 import braid.shard.Shard;
 import braid.upkeep.UpkeepProtocol.GetOutline;
@@ -28,15 +29,19 @@ import java.util.stream.Stream;
  * of a node's shards together at one {@link CopyPace}.
  */
 final class Copier {
-    private final NodeContext context;
+    private final Loop loop;
+    private final Peers peers;
+    private final int self;
     private final CopyPace pace;
     private final Offers offers;
     private long bytesCopied;
 
-    Copier(NodeContext context, Offers offers) {
+    Copier(Loop loop, Peers peers, int self, Offers offers) {
         this.offers = offers;
-        this.context = context;
-        this.pace = new CopyPace(context.loop());
+        this.loop = loop;
+        this.peers = peers;
+        this.self = self;
+        this.pace = new CopyPace(loop);
     }
 
     long bytesCopied() {
@@ -66,14 +71,14 @@ final class Copier {
         List<Integer> sources = new ArrayList<>(others(shard));
         offered.keySet().stream().filter(node -> !sources.contains(node)).forEach(sources::add);
         if (mayBeSound || !offered.isEmpty()) {
-            sources.add(context.self());
+            sources.add(self);
         }
         return new Job(shard, history.durable(), sources, offered, true).fileAfter(stamp, 0);
     }
 
     private List<Integer> others(Shard shard) {
         return shard.replica().members().voters().stream()
-                .filter(node -> node != context.self())
+                .filter(node -> node != self)
                 .toList();
     }
 
@@ -94,7 +99,7 @@ final class Copier {
             this.offered = offered;
             this.manifest = manifest;
             this.sources = sources;
-            this.ages = new FileAges(context, history.clock(), shard.id(), sources);
+            this.ages = new FileAges(loop, peers, history.clock(), shard.id(), sources);
             this.isRepair = isRepair;
         }
 
@@ -111,7 +116,7 @@ final class Copier {
             }
             int node = sources.get(source);
             OfferFiles offer = offered.get(node);
-            return context.peers()
+            return peers
                     .call(node, new GetOutline(shard, stamp))
                     .thenCompose(reply -> file(
                             node, offer == null ? reply.outline() : Offers.sharedPart(reply.outline(), offer, history)))
@@ -156,7 +161,7 @@ final class Copier {
         }
 
         private CompletableFuture<Bytes> pieces(int node, long start, int part, ByteWriter received) {
-            return context.peers()
+            return peers
                     .call(node, new GetPiece(shard, start, part, received.size()))
                     .thenCompose(piece -> {
                         received.writeRaw(piece.bytes());

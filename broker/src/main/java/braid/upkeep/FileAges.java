@@ -2,8 +2,9 @@ package braid.upkeep;
 
 import braid.history.RunningClock;
 import braid.history.StoredFile;
+import braid.host.Loop;
 import braid.link.Futures;
-import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.upkeep.UpkeepProtocol.EndedFiles;
 import braid.upkeep.UpkeepProtocol.GetEndedFiles;
 import java.util.HashMap;
@@ -20,11 +21,11 @@ final class FileAges {
     private final RunningClock clock;
     private final Map<Long, Long> endedAtMillisByEnd = new HashMap<>();
 
-    FileAges(NodeContext context, RunningClock clock, int shard, List<Integer> replicas) {
+    FileAges(Loop loop, Peers peers, RunningClock clock, int shard, List<Integer> replicas) {
         this.clock = clock;
         for (int node : replicas) {
             Futures.whenDone(
-                    context.loop(), context.peers().call(node, new GetEndedFiles(shard)), this::hear, silent -> {});
+                    loop, peers.call(node, new GetEndedFiles(shard)), this::hear, silent -> {});
         }
     }
 

@@ -1,8 +1,8 @@
 package braid.upkeep;
 
 import braid.history.History;
+import braid.host.Loop;
 import braid.link.Futures;
-import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.HashMap;
@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Repair {
     private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
-    private final NodeContext context;
+    private final Loop loop;
     private final Shards shards;
     private final Copier copier;
     private final Set<Integer> underWay = new HashSet<>();
@@ -28,8 +28,8 @@ final class Repair {
 
     private long count;
 
-    Repair(NodeContext context, Shards shards, Copier copier) {
-        this.context = context;
+    Repair(Loop loop, Shards shards, Copier copier) {
+        this.loop = loop;
         this.shards = shards;
         this.copier = copier;
     }
@@ -65,7 +65,7 @@ final class Repair {
         Runnable next = () -> mend(shard, damage.subList(1, damage.size()), failing);
         long retained = Math.max(stamp, history.trimmedThrough());
         Futures.whenDone(
-                context.loop(),
+                loop,
                 retained < history.durable().through()
                         ? copier.repair(
                                 shard,

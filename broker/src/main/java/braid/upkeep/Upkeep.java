@@ -40,13 +40,13 @@ public final class Upkeep implements Shards.Fetcher {
     public Upkeep(NodeContext context) {
         this.context = context;
         this.offers = new Offers(context.loop());
-        this.copier = new Copier(context, offers);
+        this.copier = new Copier(context.loop(), context.peers(), context.self(), offers);
     }
 
     public void start(Shards shards) {
         SegmentCleaner cleaner = new SegmentCleaner(
                 context.loop(), shards, shards.storage(), context.catalog()::shortestRetentionMillis);
-        Repair repair = new Repair(context, shards, copier);
+        Repair repair = new Repair(context.loop(), shards, copier);
         Scrub scrub = new Scrub(context.loop(), shards, context.catalog()::retentionMillis);
         Retention retention = new Retention(context, shards, cleaner);
         context.loop().every(Retention.ROUND_MICROS, () -> {

@@ -6,12 +6,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.access.AccessProtocol.HostWaits;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
+import braid.host.Loop;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.protocol.SecurityProtocol.AdmitHost;
 import java.util.HashMap;
 import java.util.List;
@@ -35,21 +36,23 @@ final class HostAdmission {
 
     private record Admitted(String hash) {}
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Leaders leaders;
     private final Catalog catalog;
 
     /** On the catalog's leader. */
     private final Map<String, Long> heardAt = new HashMap<>();
 
-    HostAdmission(NodeContext context) {
-        this.context = context;
-        this.catalog = context.catalog();
+    HostAdmission(Loop loop, Catalog catalog, Leaders leaders) {
+        this.loop = loop;
+        this.leaders = leaders;
+        this.catalog = catalog;
     }
 
     void serve(Editor editor, Predicate<String> mustWait) {
         editor.serve(AdmitHost.class, request -> editor.edit(draft -> admit(draft, request.certificate())));
         editor.serve(HostWaits.class, host -> {
-            heardAt.put(host.hash(), context.loop().nowMicros());
+            heardAt.put(host.hash(), loop.nowMicros());
             return catalog.get(WAITING, host.hash()) != null
                     ? completedFuture(new Done())
                     : editor.edit(draft -> {
@@ -59,7 +62,7 @@ final class HostAdmission {
                     });
         });
         editor.onLeading(() -> {
-            waiting().forEach(host -> heardAt.put(host.hash(), context.loop().nowMicros()));
+            waiting().forEach(host -> heardAt.put(host.hash(), loop.nowMicros()));
             return completedFuture(null);
         });
         editor.whileLeading(SILENCE_MICROS / 3, () -> forgetSilent(editor));
@@ -71,8 +74,8 @@ final class HostAdmission {
 
     /** Lists a host as waiting, and returns what to tell it. */
     BraidException turnAway(int node, String hash) {
-        context.loop().execute(() -> {
-            var unused = context.leaders().callOnce(new HostWaits(node, hash));
+        loop.execute(() -> {
+            var unused = leaders.callOnce(new HostWaits(node, hash));
         });
         return new BraidException(ErrorCode.UNAVAILABLE, remedyFor(hash));
     }
@@ -111,7 +114,7 @@ final class HostAdmission {
     }
 
     private CompletableFuture<?> forgetSilent(Editor editor) {
-        heardAt.values().removeIf(heard -> context.loop().nowMicros() - heard > SILENCE_MICROS);
+        heardAt.values().removeIf(heard -> loop.nowMicros() - heard > SILENCE_MICROS);
         List<HostWaits> silent = waiting().stream()
                 .filter(host -> !heardAt.containsKey(host.hash()))
                 .toList();

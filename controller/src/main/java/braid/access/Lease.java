@@ -1,9 +1,10 @@
 package braid.access;
 
+import braid.catalog.Catalog;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.NodeContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -20,28 +21,32 @@ final class Lease {
     private static final long RENEW_AFTER_MICROS = 20_000_000;
     private static final long LOOK_MICROS = 500_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Catalog catalog;
+    private final int self;
     private final Consumer<BraidException> onLapse;
     private long askedAt;
     private boolean renewing;
     private boolean wasHeld;
 
-    Lease(NodeContext context, Consumer<BraidException> onLapse) {
-        this.context = context;
+    Lease(Loop loop, Catalog catalog, int self, Consumer<BraidException> onLapse) {
+        this.loop = loop;
+        this.catalog = catalog;
+        this.self = self;
         this.onLapse = onLapse;
-        this.askedAt = context.loop().nowMicros();
-        context.loop().every(LOOK_MICROS, this::look);
+        this.askedAt = loop.nowMicros();
+        loop.every(LOOK_MICROS, this::look);
     }
 
     boolean isHeld() {
-        return context.catalog().hasBeenCurrent() && context.loop().nowMicros() - askedAt < LIFE_MICROS;
+        return catalog.hasBeenCurrent() && loop.nowMicros() - askedAt < LIFE_MICROS;
     }
 
     BraidException lapsed() {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "Node %d has not heard from the catalog lately, so it cannot tell which tokens are revoked. Try another node."
-                        .formatted(context.self()));
+                        .formatted(self));
     }
 
     private void look() {
@@ -49,15 +54,15 @@ final class Lease {
             onLapse.accept(lapsed());
         }
         wasHeld = isHeld();
-        long now = context.loop().nowMicros();
+        long now = loop.nowMicros();
         if (!renewing && now - askedAt >= RENEW_AFTER_MICROS) {
             renewing = true;
-            CompletableFuture<?> renewal = context.catalog().refresh().thenRun(() -> {
-                if (context.catalog().members().stream().anyMatch(member -> member.node() == context.self())) {
+            CompletableFuture<?> renewal = catalog.refresh().thenRun(() -> {
+                if (catalog.members().stream().anyMatch(member -> member.node() == self)) {
                     askedAt = now;
                 }
             });
-            Futures.whenDone(context.loop(), renewal, done -> renewing = false, refusal -> renewing = false);
+            Futures.whenDone(loop, renewal, done -> renewing = false, refusal -> renewing = false);
         }
     }
 }

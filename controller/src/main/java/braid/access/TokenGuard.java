@@ -73,12 +73,12 @@ final class TokenGuard implements Access {
     private TokenGuard(NodeContext context, Security security, Suspension suspension) {
         this.context = context;
         this.tokens = new TokenStore(context.catalog(), security, suspension);
-        this.admission = new HostAdmission(context);
+        this.admission = new HostAdmission(context.loop(), context.catalog(), context.leaders());
         this.certificates = new NodeCertificates(context, admission, security.certificate());
         this.permit = new RecoveryPermit(context);
         this.suspension = suspension;
         this.rights = new Rights(context.catalog());
-        this.lease = new Lease(context, why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
+        this.lease = new Lease(context.loop(), context.catalog(), context.self(), why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
     }
 
     static TokenGuard start(NodeContext context, Security security) {

@@ -70,7 +70,7 @@ public final class Control {
         founders = new Founders(context, catalog, greeter);
         founding =
                 new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
-        health = new Health(context, catalog, surveyor, founding);
+        health = new Health(context.loop(), context.dispatcher(), context.config(), catalog, surveyor, founding);
         ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader, lostFiles);
         Joiner joiner = new Joiner(context, catalog, spreader, founders, disposer::stopAsRefused);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
@@ -80,17 +80,17 @@ public final class Control {
         new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
         founders.start(shards.replicas().status(Catalog.SHARD));
-        new NewsCheck(context, shards.replicas(), catalog, greeter, founders).start();
+        new NewsCheck(context.loop(), context.self(), shards.replicas(), catalog, greeter, founders).start();
         NewestCensus newest = new NewestCensus(context.self(), catalog, surveyor, spreader);
         new OnlyVoterCheck(context, shards.replicas(), catalog, founders, newest).start();
         founding.start(context.dispatcher());
-        new Forks(context, catalog).start();
+        new Forks(context.loop(), context.peers(), context.self(), catalog).start();
         new DuplicateNodeCheck(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
         disposer.start();
-        new ShardFinder(context, shards, catalog, surveyor).start(editor);
-        new RivalCatalogCheck(context, catalog, shards.replicas(), spreader).start();
+        new ShardFinder(context.loop(), context.leaders(), context.self(), shards, catalog, surveyor).start(editor);
+        new RivalCatalogCheck(context.loop(), context.self(), catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start(disposer);
@@ -98,10 +98,10 @@ public final class Control {
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();
-        PartitionRoom room = new PartitionRoom(context);
+        PartitionRoom room = new PartitionRoom(context.loop(), context.catalog(), context.config());
         new Definitions(context, catalog, editor, room).start(shards);
         new LayoutChanger(context, catalog, editor).start();
-        new StampSync(context).start(editor, shards);
+        new StampSync(context.loop(), context.catalog(), context.leaders()).start(editor, shards);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new NodeLifecycle(catalog, editor, surveyor).start(shards);

@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import braid.catalog.CatalogCopy;
+import braid.config.NodeConfig;
 import braid.control.founding.Founding;
+import braid.host.Loop;
+import braid.link.Dispatcher;
 import braid.metadata.Pace;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.NodeContext;
 import braid.placement.Assessment;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -25,24 +27,26 @@ final class Health {
     private static final int READY_RETRY_MILLIS = 100;
     private static final int PROBLEMS_IN_A_REFUSAL = 3;
 
-    private final NodeContext context;
+    private final Dispatcher dispatcher;
+    private final NodeConfig config;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
     private final Founding founding;
     private final Pace pace;
     private @Nullable CompletableFuture<ClusterStatus> next;
 
-    Health(NodeContext context, CatalogCopy catalog, Surveyor surveyor, Founding founding) {
-        this.context = context;
+    Health(Loop loop, Dispatcher dispatcher, NodeConfig config, CatalogCopy catalog, Surveyor surveyor, Founding founding) {
+        this.dispatcher = dispatcher;
+        this.config = config;
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.founding = founding;
-        this.pace = new Pace(context.loop(), catalog);
+        this.pace = new Pace(loop, catalog);
     }
 
     void start() {
-        context.dispatcher().serve(GetStatus.class, (link, get) -> status());
-        context.dispatcher().serve(CheckReady.class, (link, ready) -> status().thenApply(Health::requireHealthy));
+        dispatcher.serve(GetStatus.class, (link, get) -> status());
+        dispatcher.serve(CheckReady.class, (link, ready) -> status().thenApply(Health::requireHealthy));
     }
 
     CompletableFuture<ClusterStatus> status() {
@@ -62,15 +66,15 @@ final class Health {
                 : catalog.refresh().handle((done, behind) -> behind == null);
         return fresh.thenCompose(current -> surveyor.surveyAll()
                         .thenApply(census ->
-                                Assessment.of(catalog, current, census, context.config(), founding.waitingFor())))
+                                Assessment.of(catalog, current, census, config, founding.waitingFor())))
                 .thenApply(this::withOutage);
     }
 
     private ClusterStatus withOutage(ClusterStatus status) {
-        String outage = context.dispatcher().outage();
-        String problem = outage == null ? context.dispatcher().suspension() : "No client is served here. " + outage;
+        String outage = dispatcher.outage();
+        String problem = outage == null ? dispatcher.suspension() : "No client is served here. " + outage;
         List<String> problems = Stream.concat(
-                        Stream.of(problem, context.dispatcher().waitingHosts()).filter(Objects::nonNull),
+                        Stream.of(problem, dispatcher.waitingHosts()).filter(Objects::nonNull),
                         status.problems().stream())
                 .toList();
         return new ClusterStatus(

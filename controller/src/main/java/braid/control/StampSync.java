@@ -2,11 +2,13 @@ package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
 import braid.catalog.Schema;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.metadata.Editor;
 import braid.model.Stamps;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.peer.ToShard;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.ShardProtocol.Stamped;
@@ -29,12 +31,16 @@ final class StampSync {
     private static final int ROUNDS_PER_RETENTION = 100;
     private static final long LOOK_MICROS = 1_000_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Catalog catalog;
+    private final Leaders leaders;
     private long lastRoundMicros;
 
-    StampSync(NodeContext context) {
-        this.context = context;
-        this.lastRoundMicros = context.loop().nowMicros();
+    StampSync(Loop loop, Catalog catalog, Leaders leaders) {
+        this.loop = loop;
+        this.catalog = catalog;
+        this.leaders = leaders;
+        this.lastRoundMicros = loop.nowMicros();
     }
 
     void start(Editor editor, Shards shards) {
@@ -42,19 +48,19 @@ final class StampSync {
         shards.serve(
                 SpreadShifts.class,
                 (own, request) -> editor.edit(draft -> {
-                    if (context.catalog().hasUnspreadShifts()) {
-                        draft.put(Schema.DATES, Schema.HEARD, context.catalog().dates());
+                    if (catalog.hasUnspreadShifts()) {
+                        draft.put(Schema.DATES, Schema.HEARD, catalog.dates());
                     }
                 }));
     }
 
     private CompletableFuture<?> roundIfDue() {
-        long now = context.loop().nowMicros();
-        if ((now - lastRoundMicros) / 1000 < context.catalog().retentionMillis() / ROUNDS_PER_RETENTION) {
+        long now = loop.nowMicros();
+        if ((now - lastRoundMicros) / 1000 < catalog.retentionMillis() / ROUNDS_PER_RETENTION) {
             return completedFuture(null);
         }
         lastRoundMicros = now;
-        List<Integer> shards = context.catalog().shardIds();
+        List<Integer> shards = catalog.shardIds();
         return Futures.all(shards.stream()
                         .map(shard -> ask(new ReadClosedStamp(shard)))
                         .toList())
@@ -71,6 +77,6 @@ final class StampSync {
 
     /** A shard that does not answer is left for the next round. */
     private CompletableFuture<Long> ask(ToShard<Stamped> request) {
-        return context.leaders().call(request).handle((answer, down) -> answer == null ? Stamps.NONE : answer.stamp());
+        return leaders.call(request).handle((answer, down) -> answer == null ? Stamps.NONE : answer.stamp());
     }
 }

@@ -47,11 +47,11 @@ public final class Monitor {
     private Monitor(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
         this.context = context;
         this.probe = new Probe(context, shards, catalog);
-        this.remoteQueries = new RemoteQueries(context, catalog);
+        this.remoteQueries = new RemoteQueries(context.loop(), context.peers(), context.self(), catalog);
         this.reporter = new Reporter(context, catalog, control, remoteQueries);
         this.control = control;
         this.readiness = new CachedValue<>(
-                context.loop(), new ReadinessCheck(context, shards, catalog, control::waitingFor)::run);
+                context.loop(), new ReadinessCheck(context.loop(), context.leaders(), context.self(), shards, catalog, control::waitingFor)::run);
         this.sources = new CachedValue<>(context.loop(), new SourceStatuses(context)::all);
         this.summary = new CachedValue<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new CachedValue<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));

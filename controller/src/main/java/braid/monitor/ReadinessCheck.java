@@ -4,9 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.Words;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.protocol.MonitorProtocol.Readiness;
 import braid.replication.Replica;
 import braid.shard.Shard;
@@ -40,33 +41,37 @@ final class ReadinessCheck {
     private static final String HELD = "Waiting for the record of a restore of ";
     private static final String OUT_OF_TOUCH = "Not in touch with a majority of ";
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Leaders leaders;
+    private final int self;
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Supplier<@Nullable String> unformed;
     private final long startedAt;
 
     /** {@code unformed} says what a new cluster waits for, and gives null for any other. */
-    ReadinessCheck(NodeContext context, Shards shards, CatalogCopy catalog, Supplier<@Nullable String> unformed) {
-        this.context = context;
+    ReadinessCheck(Loop loop, Leaders leaders, int self, Shards shards, CatalogCopy catalog, Supplier<@Nullable String> unformed) {
+        this.loop = loop;
+        this.leaders = leaders;
+        this.self = self;
         this.shards = shards;
         this.catalog = catalog;
         this.unformed = unformed;
-        this.startedAt = context.loop().nowMicros();
+        this.startedAt = loop.nowMicros();
     }
 
     CompletableFuture<Readiness> run() {
         String waitingFor = unformed.get();
-        if (waitingFor != null && context.loop().nowMicros() - startedAt >= FORMING_AFTER_MICROS) {
+        if (waitingFor != null && loop.nowMicros() - startedAt >= FORMING_AFTER_MICROS) {
             return completedFuture(new Readiness(List.of(), waitingFor));
         }
-        if (!catalog.charter().formed() || catalog.member(context.self()) == null) {
+        if (!catalog.charter().formed() || catalog.member(self) == null) {
             return completedFuture(new Readiness(List.of("This node is not part of a formed cluster yet.")));
         }
         Map<String, List<Integer>> shardsByTrouble = new TreeMap<>();
         List<CompletableFuture<Void>> checks = new ArrayList<>();
         for (Holding holding : catalog.holdings()) {
-            if (holding.replicas().contains(context.self())) {
+            if (holding.replicas().contains(self)) {
                 checks.add(troubleOf(holding.shard())
                         .thenAccept(trouble -> shardsByTrouble
                                 .computeIfAbsent(trouble, key -> new ArrayList<>())
@@ -103,14 +108,14 @@ final class ReadinessCheck {
                 && replica.members().voters().size() > 1) {
             return completedFuture(LACKS_HISTORY);
         }
-        if (replica.leader() == context.self()) {
+        if (replica.leader() == self) {
             return completedFuture("");
         }
         CompletableFuture<String> trouble = new CompletableFuture<>();
         Futures.whenDone(
-                context.loop(),
-                context.leaders().callOnce(new ReadClosedStamp(id)),
-                closed -> context.loop()
+                loop,
+                leaders.callOnce(new ReadClosedStamp(id)),
+                closed -> loop
                         .schedule(
                                 replica.lastStamp() >= closed.stamp() ? 0 : GRACE_MICROS,
                                 () -> trouble.complete(replica.lastStamp() >= closed.stamp() ? "" : BEHIND)),

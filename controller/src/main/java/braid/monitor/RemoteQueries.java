@@ -1,6 +1,7 @@
 package braid.monitor;
 
 import braid.catalog.CatalogCopy;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
@@ -9,7 +10,7 @@ import braid.model.ErrorCode;
 import braid.monitor.ProbeProtocol.AskAll;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.RemoteQuery;
-import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
@@ -42,13 +43,17 @@ final class RemoteQueries {
         }
     }
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Peers peers;
+    private final int self;
     private final CatalogCopy catalog;
     private Map<Integer, List<Task>> byNextNode = new TreeMap<>();
     private @Nullable ProbeTree ways;
 
-    RemoteQueries(NodeContext context, CatalogCopy catalog) {
-        this.context = context;
+    RemoteQueries(Loop loop, Peers peers, int self, CatalogCopy catalog) {
+        this.loop = loop;
+        this.peers = peers;
+        this.self = self;
         this.catalog = catalog;
         catalog.onChange(() -> ways = null);
     }
@@ -59,7 +64,7 @@ final class RemoteQueries {
             ways = new ProbeTree(catalog);
         }
         Task task =
-                new Task(node == context.self() ? List.of(node) : ways.to(node), request, new CompletableFuture<>());
+                new Task(node == self ? List.of(node) : ways.to(node), request, new CompletableFuture<>());
         add(task);
         return (CompletableFuture<R>) task.reply;
     }
@@ -69,7 +74,7 @@ final class RemoteQueries {
         Task task = new Task(remoteQuery.way(), (Request<?>) decode(remoteQuery.request()), new CompletableFuture<>());
         CompletableFuture<Bytes> outcome = new CompletableFuture<>();
         Futures.whenDone(
-                context.loop(),
+                loop,
                 task.reply,
                 reply -> outcome.complete(encode(reply)),
                 refusal -> outcome.complete(encode(Failure.of(refusal))));
@@ -79,7 +84,7 @@ final class RemoteQueries {
 
     private void add(Task task) {
         if (byNextNode.isEmpty()) {
-            context.loop().execute(this::flush);
+            loop.execute(this::flush);
         }
         byNextNode.computeIfAbsent(task.way.get(0), node -> new ArrayList<>()).add(task);
     }
@@ -94,13 +99,13 @@ final class RemoteQueries {
                     onward.add(task);
                 } else {
                     Futures.whenDone(
-                            context.loop(),
+                            loop,
                             call(node, task.request, task.patienceMicros()),
                             task.reply::complete,
                             task.reply::completeExceptionally);
                 }
             }
-            if (!context.peers().isReachable(node)) {
+            if (!peers.isReachable(node)) {
                 settle(onward, List.of());
             } else if (!onward.isEmpty()) {
                 handOn(node, onward);
@@ -116,7 +121,7 @@ final class RemoteQueries {
             patience = Math.max(patience, task.patienceMicros());
         }
         Futures.whenDone(
-                context.loop(),
+                loop,
                 call(node, new AskAll(List.of(), remoteQueries), patience),
                 answers -> settle(tasks, answers.remoteQueries()),
                 down -> settle(tasks, List.of()));
@@ -138,7 +143,7 @@ final class RemoteQueries {
     }
 
     private <R extends Message> CompletableFuture<R> call(int node, Request<R> request, long patienceMicros) {
-        Link link = context.peers().to(node);
+        Link link = peers.to(node);
         return link != null
                 ? link.call(request, patienceMicros)
                 : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable.");

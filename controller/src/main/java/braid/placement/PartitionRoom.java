@@ -2,11 +2,12 @@ package braid.placement;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove;
+import braid.config.NodeConfig;
+import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.ShardRange;
 import braid.model.Table;
-import braid.peer.NodeContext;
 import java.util.stream.LongStream;
 
 /** On the catalog's leader: keeps any shard from having too many partitions. Each table lies evenly over all slots. */
@@ -20,14 +21,16 @@ public final class PartitionRoom {
     /** For so long after it was last asked for, room is kept for a table that had to wait. */
     private static final long WISH_MICROS = 60_000_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final NodeConfig config;
     private final Catalog catalog;
     private long wished;
     private long wishedUntil;
 
-    public PartitionRoom(NodeContext context) {
-        this.context = context;
-        this.catalog = context.catalog();
+    public PartitionRoom(Loop loop, Catalog catalog, NodeConfig config) {
+        this.loop = loop;
+        this.config = config;
+        this.catalog = catalog;
     }
 
     /** Throws unless a table with so many partitions may be created now. After {@code BUSY}, the {@link Balancer} makes room. */
@@ -43,14 +46,14 @@ public final class PartitionRoom {
         if (widestShard() * partitions <= MOST_OF_A_SHARD * slots()) {
             return;
         }
-        if (!context.config().tuning().moves().followLoad()) {
+        if (!config.tuning().moves().followLoad()) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "A shard would have over %d partitions. Take fewer, or split the widest with 'braid shard split'."
                             .formatted(MOST_OF_A_SHARD));
         }
         wished = Math.max(partitions, wished());
-        wishedUntil = context.loop().nowMicros() + WISH_MICROS;
+        wishedUntil = loop.nowMicros() + WISH_MICROS;
         throw new BraidException(
                 ErrorCode.BUSY,
                 "Shards are being split to make room for so many partitions. That takes all their nodes.",
@@ -79,7 +82,7 @@ public final class PartitionRoom {
     }
 
     private long wished() {
-        return context.loop().nowMicros() < wishedUntil ? wished : 0;
+        return loop.nowMicros() < wishedUntil ? wished : 0;
     }
 
     private long slots() {

@@ -7,6 +7,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.LastIds;
 import braid.catalog.Schema;
 import braid.catalog.SkippedFeedIds;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -14,7 +15,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.model.Stamps;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.recovery.RecoveryProtocol.LastTable;
 import braid.recovery.RecoveryProtocol.ReadLastTable;
 import braid.replication.ReplicaStatus;
@@ -34,12 +35,14 @@ public final class Ids {
 
     private static final int MOST_LEAP = 1 << 22;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Leaders leaders;
     private final CatalogCopy catalog;
     private final Editor editor;
 
-    public Ids(NodeContext context, CatalogCopy catalog, Editor editor) {
-        this.context = context;
+    public Ids(Loop loop, Leaders leaders, CatalogCopy catalog, Editor editor) {
+        this.loop = loop;
+        this.leaders = leaders;
         this.catalog = catalog;
         this.editor = editor;
     }
@@ -94,7 +97,7 @@ public final class Ids {
         }
         List<Integer> asked = catalog.shardIds();
         return Futures.all(asked.stream()
-                        .map(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))
+                        .map(shard -> leaders.call(new ReadLastTable(shard, epoch)))
                         .toList())
                 .exceptionally(error -> {
                     throw new BraidException(
@@ -113,7 +116,7 @@ public final class Ids {
                             && catalog.branch().number() == branch) {
                         int table = answers.stream().mapToInt(LastTable::table).reduce(last.table(), Math::max);
                         long feed = answers.stream().mapToLong(LastTable::feed).reduce(last.feed(), Math::max)
-                                + context.loop().random().nextInt(LEAST_LEAP, MOST_LEAP);
+                                + loop.random().nextInt(LEAST_LEAP, MOST_LEAP);
                         LastIds leapt = new LastIds(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch, branch);
                         draft.put(LastIds.KIND, "", leapt);
                         draft.put(SkippedFeedIds.KIND, last.feed(), new SkippedFeedIds(last.feed(), leapt.feed()));

@@ -42,7 +42,7 @@ public final class SourceEditor {
         this.catalog = context.catalog();
         this.editor = editor;
         this.statuses = new SourceStatuses(context);
-        this.placer = new SourcePlacer(context, editor, statuses);
+        this.placer = new SourcePlacer(context.loop(), context.catalog(), context.peers(), editor, statuses);
     }
 
     public void start() {

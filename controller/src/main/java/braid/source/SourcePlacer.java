@@ -6,10 +6,11 @@ import static java.util.stream.Collectors.groupingBy;
 
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Member;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
-import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.source.SourceNodeProtocol.ReachDatabase;
@@ -33,7 +34,8 @@ final class SourcePlacer {
     private static final int SILENT_LOOKS = 2;
     private static final int LOOKS_BETWEEN_PROBES = 6;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Peers peers;
     private final Catalog catalog;
     private final Editor editor;
     private final SourceStatuses statuses;
@@ -41,9 +43,10 @@ final class SourcePlacer {
     /** By revision, the looks in a row at which a source's node was silent or did not reach the database. */
     private final Map<Long, Integer> badLooks = new HashMap<>();
 
-    SourcePlacer(NodeContext context, Editor editor, SourceStatuses statuses) {
-        this.context = context;
-        this.catalog = context.catalog();
+    SourcePlacer(Loop loop, Catalog catalog, Peers peers, Editor editor, SourceStatuses statuses) {
+        this.loop = loop;
+        this.peers = peers;
+        this.catalog = catalog;
         this.editor = editor;
         this.statuses = statuses;
     }
@@ -60,7 +63,7 @@ final class SourcePlacer {
                 .filter(this::isFit)
                 .sorted(Comparator.<Integer, Long>comparing(node -> load.getOrDefault(node, 0L))
                         .thenComparing(Comparator.reverseOrder()))
-                .filter(context.peers()::isReachable);
+                .filter(peers::isReachable);
     }
 
     private boolean isFit(int node) {
@@ -97,7 +100,7 @@ final class SourcePlacer {
             return completedFuture(null);
         }
         int node = others.get(turn % others.size());
-        return context.peers().call(node, new ReachDatabase(source.spec())).thenCompose(done -> move(source, node));
+        return peers.call(node, new ReachDatabase(source.spec())).thenCompose(done -> move(source, node));
     }
 
     private Stream<Integer> others(Source source) {
@@ -105,7 +108,7 @@ final class SourcePlacer {
     }
 
     private CompletableFuture<?> move(Source source, int node) {
-        long revision = context.loop().random().nextLong();
+        long revision = loop.random().nextLong();
         return editIfUnchanged(source, draft -> {
             LOG.info("Source {} moves from node {} to node {}", source.name(), source.node(), node);
             draft.put(Source.KIND, source.name(), source.revised(source.beginning(), source.wish(), node, revision));

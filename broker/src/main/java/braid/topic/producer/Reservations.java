@@ -8,7 +8,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.RegisterRoom;
@@ -61,7 +61,7 @@ public final class Reservations {
         }
     }
 
-    private final NodeContext context;
+    private final Leaders leaders;
     private final Loop loop;
     private final Shard shard;
 
@@ -76,9 +76,9 @@ public final class Reservations {
 
     private int drains;
 
-    public Reservations(NodeContext context, Shard shard) {
-        this.context = context;
-        this.loop = context.loop();
+    public Reservations(Loop loop, Leaders leaders, Shard shard) {
+        this.leaders = leaders;
+        this.loop = loop;
         this.shard = shard;
         shard.registers().under(Reservation.KEYS).forEach(register -> note(register, LONG_AGO));
         shard.checkWritesBy(this::admit);
@@ -234,7 +234,7 @@ public final class Reservations {
         each.isBeingChecked = true;
         CompletableFuture<Boolean> isNeeded = isSpent(each)
                 ? CompletableFuture.completedFuture(false)
-                : context.leaders().call(check).thenApply(TopicProtocol.ReservationState::isNeeded);
+                : leaders.call(check).thenApply(TopicProtocol.ReservationState::isNeeded);
         Futures.whenDone(
                 loop,
                 isNeeded.thenCompose(needed -> needed

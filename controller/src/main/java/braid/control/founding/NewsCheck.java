@@ -3,8 +3,8 @@ package braid.control.founding;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
+import braid.host.Loop;
 import braid.link.Futures;
-import braid.peer.NodeContext;
 import braid.raft.Raft;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -27,7 +27,8 @@ public final class NewsCheck {
     /** For a node that keeps its link alive, and yet does not answer. */
     private static final long PATIENCE_MICROS = 5_000_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final int self;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final CatalogDiscovery greeter;
@@ -36,8 +37,9 @@ public final class NewsCheck {
     private long roundBeganMicros;
 
     public NewsCheck(
-            NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter, Founders founders) {
-        this.context = context;
+            Loop loop, int self, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter, Founders founders) {
+        this.loop = loop;
+        this.self = self;
         this.replicas = replicas;
         this.catalog = catalog;
         this.greeter = greeter;
@@ -53,7 +55,7 @@ public final class NewsCheck {
 
     private CompletableFuture<?> askAround() {
         // A round that a pause has interrupted may have heard only what was true before it.
-        long now = context.loop().nowMicros();
+        long now = loop.nowMicros();
         if (round.isDone() || now - roundBeganMicros > Raft.LONG_SILENCE_MICROS) {
             roundBeganMicros = now;
             round = askAllBut(new HashSet<>());
@@ -71,7 +73,7 @@ public final class NewsCheck {
                 && own != null
                 && !catalog.hasBeenCurrent()
                 && own.members().voters().stream()
-                        .anyMatch(node -> node != context.self() && replicas.reachedAs(node) == 0);
+                        .anyMatch(node -> node != self && replicas.reachedAs(node) == 0);
     }
 
     private CompletableFuture<Void> whileItNeedsTheCatalog(int shard) {
@@ -82,7 +84,7 @@ public final class NewsCheck {
 
     private void look(int shard, CompletableFuture<Void> over) {
         if (needsTheCatalog(shard)) {
-            context.loop().schedule(Raft.TICK_MICROS, () -> look(shard, over));
+            loop.schedule(Raft.TICK_MICROS, () -> look(shard, over));
         } else {
             over.complete(null);
         }
@@ -103,7 +105,7 @@ public final class NewsCheck {
                 ? founders.judge(node - CatalogCopy.FIRST_SEED, greeter.greetPatiently(node))
                 : greeter.greetPatiently(node);
         return Futures.within(
-                context.loop(), PATIENCE_MICROS, answer.handle((card, silence) -> silence == null), false);
+                loop, PATIENCE_MICROS, answer.handle((card, silence) -> silence == null), false);
     }
 
     private Stream<Integer> informants() {
@@ -114,8 +116,8 @@ public final class NewsCheck {
                         catalog.replicasOf(Catalog.SHARD).stream(),
                         replicas.statuses().stream().flatMap(replica -> replica.members().all().stream()),
                         IntStream.range(0, strangers)
-                                .mapToObj(i -> all.get((context.self() + i * all.size() / strangers) % all.size())))
+                                .mapToObj(i -> all.get((self + i * all.size() / strangers) % all.size())))
                 .flatMap(Function.identity())
-                .filter(node -> node != context.self());
+                .filter(node -> node != self);
     }
 }

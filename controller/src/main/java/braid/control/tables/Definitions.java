@@ -65,14 +65,14 @@ public final class Definitions {
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
-        this.ids = new Ids(context, catalog, editor);
+        this.ids = new Ids(context.loop(), context.leaders(), catalog, editor);
     }
 
     public void start(Shards shards) {
         ids.start(shards);
         catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
         catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
-        new TopicRules(context, catalog, editor).start();
+        new TopicRules(context.leaders(), catalog, editor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
         new TopicEditor(context, catalog, editor).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);

@@ -17,7 +17,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KeyRule;
 import braid.model.Partitioner;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.SetEarliest;
@@ -31,12 +31,12 @@ import java.util.function.UnaryOperator;
 
 /** Keeps in the catalog where a table's Kafka producers may put a key, whether a feed has a topic, what its earliest offset gives, and in what format. */
 final class TopicRules {
-    private final NodeContext context;
+    private final Leaders leaders;
     private final CatalogCopy catalog;
     private final Editor editor;
 
-    TopicRules(NodeContext context, CatalogCopy catalog, Editor editor) {
-        this.context = context;
+    TopicRules(Leaders leaders, CatalogCopy catalog, Editor editor) {
+        this.leaders = leaders;
         this.catalog = catalog;
         this.editor = editor;
     }
@@ -118,7 +118,7 @@ final class TopicRules {
         if (table.keyRule() != null) {
             return completedFuture(table.keyRule());
         }
-        return context.leaders()
+        return leaders
                 .call(new ReadPartitioners(table.tables().get(0).foundingShardOf(0), table.identity()))
                 .thenApply(inUse -> inUse.hashes().isEmpty()
                         ? KeyRule.of(Partitioner.AUTO)

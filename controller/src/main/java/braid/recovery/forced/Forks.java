@@ -4,11 +4,12 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
+import braid.host.Loop;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.raft.Eras;
 import java.util.List;
 import java.util.Objects;
@@ -19,12 +20,16 @@ import java.util.Objects;
  * and the one whose catalog has fewer replicas stops.
  */
 public final class Forks {
-    private final NodeContext context;
+    private final Loop loop;
+    private final Peers peers;
+    private final int self;
     private final CatalogCopy catalog;
     private long epoch;
 
-    public Forks(NodeContext context, CatalogCopy catalog) {
-        this.context = context;
+    public Forks(Loop loop, Peers peers, int self, CatalogCopy catalog) {
+        this.loop = loop;
+        this.peers = peers;
+        this.self = self;
         this.catalog = catalog;
         this.epoch = catalog.epoch();
     }
@@ -53,7 +58,7 @@ public final class Forks {
     }
 
     public void start() {
-        Links links = context.peers().links();
+        Links links = peers.links();
         links.checkGreetings((link, other) -> check(other));
         catalog.onChange(() -> {
             if (epoch != catalog.epoch()) {
@@ -69,13 +74,13 @@ public final class Forks {
             return;
         }
         if (other.standing() >= standingOf(catalog)) {
-            context.loop().fail(conflict(other.node()));
+            loop.fail(conflict(other.node()));
         }
         // As a CONFLICT it would stop the other node too.
         throw new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "Nodes %d and %d have histories from different forced recoveries."
-                        .formatted(context.self(), other.node()));
+                        .formatted(self, other.node()));
     }
 
     private static BraidException conflict(int other) {

@@ -6,10 +6,11 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.recovery.RecoveryProtocol.FoundRecoveries;
 import braid.recovery.Succession;
 import braid.shard.Shard;
@@ -30,28 +31,30 @@ final class LostRecoveries {
     private static final Logger LOG = LoggerFactory.getLogger(LostRecoveries.class);
     private static final long LOOK_MICROS = 250_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Leaders leaders;
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Set<Integer> busy = new HashSet<>();
 
-    LostRecoveries(NodeContext context, Shards shards, CatalogCopy catalog) {
-        this.context = context;
+    LostRecoveries(Loop loop, Leaders leaders, Shards shards, CatalogCopy catalog) {
+        this.loop = loop;
+        this.leaders = leaders;
         this.shards = shards;
         this.catalog = catalog;
     }
 
     void start(Editor editor) {
         shards.serve(FoundRecoveries.class, (shard, found) -> editor.edit(draft -> record(draft, found.note())));
-        catalog.onChange(() -> context.loop().execute(this::look));
-        context.loop().every(LOOK_MICROS, this::look);
+        catalog.onChange(() -> loop.execute(this::look));
+        loop.every(LOOK_MICROS, this::look);
     }
 
     private void look() {
         for (Shard shard : shards.all()) {
             if (shard.id() != Catalog.SHARD && shard.replica().isLeader() && !isStray(shard) && busy.add(shard.id())) {
                 Futures.whenDone(
-                        context.loop(),
+                        loop,
                         compare(shard),
                         done -> busy.remove(shard.id()),
                         refusal -> busy.remove(shard.id()));
@@ -69,7 +72,7 @@ final class LostRecoveries {
     private CompletableFuture<?> compare(Shard shard) {
         RecoveryNote note = RecoveryNote.in(shard.registers());
         if (!note.isKnownTo(catalog)) {
-            return context.leaders().callOnce(new FoundRecoveries(note)).thenCompose(recorded -> catalog.refresh());
+            return leaders.callOnce(new FoundRecoveries(note)).thenCompose(recorded -> catalog.refresh());
         }
         int length = catalog.recoveries().size();
         long term = shard.replica().term();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
+import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.CatalogSync;
@@ -11,7 +12,7 @@ import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Report;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.recovery.RecoveryProtocol.Proclaim;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,18 +23,22 @@ import java.util.concurrent.CompletableFuture;
  * readers that have seen lost changes, if their streams no longer use the recovered shard.
  */
 final class RecoveryBroadcaster {
-    private final NodeContext context;
+    private final Peers peers;
+    private final Dispatcher dispatcher;
+    private final int self;
     private final CatalogCopy catalog;
     private final CatalogSync spreader;
 
-    RecoveryBroadcaster(NodeContext context, CatalogCopy catalog, CatalogSync spreader) {
-        this.context = context;
+    RecoveryBroadcaster(Peers peers, Dispatcher dispatcher, int self, CatalogCopy catalog, CatalogSync spreader) {
+        this.peers = peers;
+        this.dispatcher = dispatcher;
+        this.self = self;
         this.catalog = catalog;
         this.spreader = spreader;
     }
 
     void start() {
-        context.dispatcher().serve(Proclaim.class, (link, news) -> hear(link.node(), news));
+        dispatcher.serve(Proclaim.class, (link, news) -> hear(link.node(), news));
     }
 
     /** Completes once each node of a census has all that this one has of the catalog. Fails if one cannot be told. */
@@ -41,7 +46,7 @@ final class RecoveryBroadcaster {
         Map<Edition, Proclaim> byEdition = new HashMap<>();
         return Futures.all(census.reports().stream()
                 .filter(report ->
-                        report.node() != context.self() && catalog.edition().isAfter(report.edition()))
+                        report.node() != self && catalog.edition().isAfter(report.edition()))
                 .map(report -> tell(report, byEdition.computeIfAbsent(report.edition(), this::newsAfter)))
                 .toList());
     }
@@ -51,7 +56,7 @@ final class RecoveryBroadcaster {
     }
 
     private CompletableFuture<Done> tell(Report report, Proclaim news) {
-        return context.peers().call(report.node(), news).exceptionally(silent -> {
+        return peers.call(report.node(), news).exceptionally(silent -> {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE,
                     "The recovery is recorded, but node %d has not heard of it. See that it is in reach or stopped."

@@ -4,9 +4,9 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
 import braid.catalog.Schema.Member;
+import braid.host.Loop;
 import braid.metadata.CatalogSync;
 import braid.metadata.CatalogTree;
-import braid.peer.NodeContext;
 import braid.replication.Replicas;
 import java.util.List;
 
@@ -18,7 +18,8 @@ import java.util.List;
 public final class RivalCatalogCheck {
     private static final long LOOK_MICROS = 1_000_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final int self;
     private final CatalogCopy catalog;
     private final Replicas replicas;
     private final CatalogSync spreader;
@@ -26,32 +27,33 @@ public final class RivalCatalogCheck {
     private Edition edition = Edition.NONE;
     private List<Integer> children = List.of();
 
-    public RivalCatalogCheck(NodeContext context, CatalogCopy catalog, Replicas replicas, CatalogSync spreader) {
+    public RivalCatalogCheck(Loop loop, int self, CatalogCopy catalog, Replicas replicas, CatalogSync spreader) {
         this.replicas = replicas;
         this.epoch = catalog.epoch();
-        this.context = context;
+        this.loop = loop;
+        this.self = self;
         this.catalog = catalog;
         this.spreader = spreader;
     }
 
     public void start() {
-        catalog.onChange(() -> context.loop().execute(this::tellNeighbours));
-        context.loop()
+        catalog.onChange(() -> loop.execute(this::tellNeighbours));
+        loop
                 .execute(() -> childrenOf(catalog.replicasOf(Catalog.SHARD)).forEach(spreader::compareWith));
-        context.loop().every(LOOK_MICROS, this::look);
+        loop.every(LOOK_MICROS, this::look);
     }
 
     private void look() {
         if (!edition.equals(catalog.edition())) {
             edition = catalog.edition();
-            children = childrenOf(List.of(context.self()));
+            children = childrenOf(List.of(self));
         }
         children.stream().filter(child -> !spreader.isPolledBy(child)).forEach(spreader::compareWith);
     }
 
     /** Returns nothing unless this node holds the catalog of a formed cluster. */
     private List<Integer> childrenOf(List<Integer> parents) {
-        if (!catalog.charter().formed() || !catalog.replicasOf(Catalog.SHARD).contains(context.self())) {
+        if (!catalog.charter().formed() || !catalog.replicasOf(Catalog.SHARD).contains(self)) {
             return List.of();
         }
         CatalogTree tree = CatalogTree.of(catalog);
@@ -68,7 +70,7 @@ public final class RivalCatalogCheck {
             replicas.statuses().stream()
                     .flatMap(replica -> replica.members().all().stream())
                     .distinct()
-                    .filter(node -> node != context.self())
+                    .filter(node -> node != self)
                     .forEach(spreader::compareWith);
         }
     }

@@ -8,13 +8,14 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.metadata.Census;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.Surveyor;
 import braid.model.Stamps;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.placement.ReplicaSets;
 import braid.raft.Eras;
 import braid.raft.Members;
@@ -39,15 +40,19 @@ public final class ShardFinder {
     private static final Logger LOG = LoggerFactory.getLogger(ShardFinder.class);
     private static final long TICK_MICROS = 250_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Leaders leaders;
+    private final int self;
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
 
     private boolean reporting;
 
-    public ShardFinder(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor) {
-        this.context = context;
+    public ShardFinder(Loop loop, Leaders leaders, int self, Shards shards, CatalogCopy catalog, Surveyor surveyor) {
+        this.loop = loop;
+        this.leaders = leaders;
+        this.self = self;
         this.shards = shards;
         this.catalog = catalog;
         this.surveyor = surveyor;
@@ -55,14 +60,14 @@ public final class ShardFinder {
 
     public void start(Editor editor) {
         shards.serve(Found.class, (shard, found) -> editor.edit(draft -> record(draft, found)));
-        context.loop().every(TICK_MICROS, this::look);
+        loop.every(TICK_MICROS, this::look);
     }
 
     private void look() {
         if (!reporting && !unknown().isEmpty()) {
             reporting = true;
             Futures.whenDone(
-                    context.loop(),
+                    loop,
                     catalog.refresh()
                             .thenCompose(fresh -> Futures.all(
                                     unknown().stream().map(this::report).toList())),
@@ -104,7 +109,7 @@ public final class ShardFinder {
 
     /** Leaves out the nodes that the catalog has forgotten too. */
     private List<Integer> votersOf(ReplicaStatus leader) {
-        return Stream.concat(Stream.of(context.self()), leader.members().voters().stream())
+        return Stream.concat(Stream.of(self), leader.members().voters().stream())
                 .distinct()
                 .filter(node -> catalog.member(node) != null)
                 .limit(ReplicaSets.COPIES)
@@ -114,7 +119,7 @@ public final class ShardFinder {
     private CompletableFuture<Void> report(Found found) {
         int shard = found.instead().shard();
         return surveyor.survey(found.instead().nodes().stream()
-                        .filter(node -> node != context.self())
+                        .filter(node -> node != self)
                         .toList())
                 .thenCompose(census -> {
                     ReplicaStatus other = census.leaderOf(shard);
@@ -123,9 +128,9 @@ public final class ShardFinder {
                         return completedFuture(null);
                     } else if (Succession.isLastCounted(catalog, shard, found.term())
                             && Succession.of(catalog, shard).lacks(found.term())) {
-                        return context.leaders().callOnce(found).thenRun(() -> {});
+                        return leaders.callOnce(found).thenRun(() -> {});
                     } else if (other == null && !Ids.mayClash(catalog, own) && !mayBeAbandoned(found, census)) {
-                        return context.leaders().callOnce(found).thenRun(() -> {});
+                        return leaders.callOnce(found).thenRun(() -> {});
                     }
                     return completedFuture(null);
                 });
@@ -169,7 +174,7 @@ public final class ShardFinder {
         if (!found.note().isOfEra(found.term())) {
             // Nobody knows any longer how much that recovery kept.
             Catalog.Recovery recovery = Catalog.Recovery.of(
-                    shard, Stamps.NONE, Catalog.Recovery.newShift(catalog, context.loop()), context.loop());
+                    shard, Stamps.NONE, Catalog.Recovery.newShift(catalog, loop), loop);
             draft.put(
                     new Forced(0, recovery, found.voters().get(0), List.of(), 0),
                     catalog.recoveries().size());

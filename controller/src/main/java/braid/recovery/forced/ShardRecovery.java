@@ -76,7 +76,7 @@ public final class ShardRecovery {
         this.editor = editor;
         this.newest = new NewestCensus(context.self(), catalog, surveyor, spreader);
         this.spreader = spreader;
-        this.herald = new RecoveryBroadcaster(context, catalog, spreader);
+        this.herald = new RecoveryBroadcaster(context.peers(), context.dispatcher(), context.self(), catalog, spreader);
     }
 
     public void start(ReplicaDisposer disposer) {
@@ -92,8 +92,8 @@ public final class ShardRecovery {
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
         herald.start();
         new CatalogRecovery(context, shards, catalog, editor, disposer).start();
-        new Survivor(context, shards, catalog).start();
-        new LostRecoveries(context, shards, catalog).start(editor);
+        new Survivor(context.loop(), context.leaders(), context.self(), shards, catalog).start();
+        new LostRecoveries(context.loop(), context.leaders(), shards, catalog).start(editor);
         new LostMoves(context, catalog).start(shards, editor);
     }
 

@@ -8,8 +8,9 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Takeover;
+import braid.host.Loop;
 import braid.link.Futures;
-import braid.peer.NodeContext;
+import braid.peer.Leaders;
 import braid.raft.Eras;
 import braid.raft.Members;
 import braid.recovery.RecoveryProtocol.Outcome;
@@ -33,14 +34,18 @@ import java.util.stream.Stream;
 final class Survivor {
     private static final long PAUSE_MICROS = 20_000;
 
-    private final NodeContext context;
+    private final Loop loop;
+    private final Leaders leaders;
+    private final int self;
     private final Shards shards;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private boolean working;
 
-    Survivor(NodeContext context, Shards shards, CatalogCopy catalog) {
-        this.context = context;
+    Survivor(Loop loop, Leaders leaders, int self, Shards shards, CatalogCopy catalog) {
+        this.loop = loop;
+        this.leaders = leaders;
+        this.self = self;
         this.shards = shards;
         this.replicas = shards.replicas();
         this.catalog = catalog;
@@ -54,10 +59,10 @@ final class Survivor {
     private void look() {
         if (!working && !own().isEmpty()) {
             working = true;
-            context.loop()
+            loop
                     .schedule(
                             PAUSE_MICROS,
-                            () -> Futures.whenDone(context.loop(), work(), done -> rest(), refusal -> rest()));
+                            () -> Futures.whenDone(loop, work(), done -> rest(), refusal -> rest()));
         }
     }
 
@@ -70,7 +75,7 @@ final class Survivor {
     private CompletableFuture<?> work() {
         List<Takeover> over = own().stream().filter(this::isOver).toList();
         if (!over.isEmpty()) {
-            return context.leaders()
+            return leaders
                     .callOnce(new TakenOver(over.stream().map(this::outcomeOf).toList()))
                     .thenCompose(done -> catalog.refresh())
                     .thenRun(() -> over.forEach(each -> replicas.changeMembers(each.shard(), each.voters())));
@@ -89,7 +94,7 @@ final class Survivor {
         replicas.ensure(takeover.shard(), Members.of(takeover.voters()), false);
         replicas.forceRecover(
                 takeover.shard(),
-                List.of(context.self()),
+                List.of(self),
                 Succession.of(catalog, takeover.shard()).term(),
                 keptThrough(takeover.shard(), takeover.lastTerm()));
     }
@@ -142,7 +147,7 @@ final class Survivor {
 
     private List<Takeover> own() {
         return catalog.all(Schema.TAKEOVER, "").stream()
-                .filter(takeover -> takeover.survivor() == context.self())
+                .filter(takeover -> takeover.survivor() == self)
                 .toList();
     }
 }

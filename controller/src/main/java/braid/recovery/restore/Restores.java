@@ -70,7 +70,7 @@ public final class Restores {
         this.shards = shards;
         this.catalog = catalog;
         this.editor = editor;
-        this.marks = new FolderMarks(context, catalog);
+        this.marks = new FolderMarks(context.loop(), context.peers(), context.dispatcher(), catalog);
     }
 
     public void start() {
