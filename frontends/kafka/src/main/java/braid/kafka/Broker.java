@@ -73,7 +73,7 @@ public final class Broker {
         this.complaints = new RefusalLog(loop);
         this.directory = new CoordinatorLocator(loop, own.client, context.nodeId());
         this.cache = new BatchCache(this);
-        this.coordinator = new KafkaCoordinator(loop, directory);
+        this.coordinator = new KafkaCoordinator(context, own, directory);
         loop.every(SWEEP_MICROS, this::sweep);
         context.onTroubleChange(() -> {
             List.copyOf(connections).forEach(this::sendAwayIfInTrouble);

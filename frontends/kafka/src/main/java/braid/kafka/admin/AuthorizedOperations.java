@@ -27,7 +27,7 @@ public record AuthorizedOperations(Token token) {
 
     /** Asks the node for the caller's token, unless the request does not want them or the cluster has no tokens. */
     static CompletableFuture<AuthorizedOperations> of(Call<?> call, boolean wanted) {
-        return wanted && call.broker().context.isSecured()
+        return wanted && call.context().isSecured()
                 ? call.caller()
                         .client
                         .call(new WhoAmI())

@@ -47,7 +47,7 @@ public final class LogDirs {
     }
 
     private static DescribeLogDirsResponseData replyWith(Call<?> call, DescribeLogDirsResult result) {
-        return new DescribeLogDirsResponseData().setResults(List.of(result.setLogDir(folderOf(call.broker().context))));
+        return new DescribeLogDirsResponseData().setResults(List.of(result.setLogDir(folderOf(call.context()))));
     }
 
     static String folderOf(FrontendContext node) {

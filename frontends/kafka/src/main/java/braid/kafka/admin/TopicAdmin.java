@@ -197,7 +197,7 @@ public final class TopicAdmin {
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName());
         if (resource.resourceType() == ConfigResource.Type.BROKER.id()) {
-            return completedFuture(BrokerSettings.describe(call.broker().context, resource, settings, result));
+            return completedFuture(BrokerSettings.describe(call.context(), resource, settings, result));
         }
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(result);

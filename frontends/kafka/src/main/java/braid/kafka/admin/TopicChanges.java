@@ -125,7 +125,7 @@ public final class TopicChanges {
 
     /** Waits until this node knows of a change too, since its client may ask about the topic next. */
     private static CompletableFuture<?> untilKnownHere(Call<?> call) {
-        return call.broker().context.refreshCatalog().handle((fresh, catalogIsDown) -> true);
+        return call.context().refreshCatalog().handle((fresh, catalogIsDown) -> true);
     }
 
     private static CreatePartitionsTopicResult refusal(String topic, Errors error, String why) {

@@ -174,7 +174,7 @@ public final class Topics {
                 return CompletableFuture.failedFuture(error);
             }
             Feed.checkName(ReplyText.shorten(name));
-            return call.request().allowAutoTopicCreation() && TopicAdmin.createsWhenNamed(call.broker().context)
+            return call.request().allowAutoTopicCreation() && TopicAdmin.createsWhenNamed(call.context())
                     ? TopicAdmin.createNamed(call, name)
                     : CompletableFuture.failedFuture(error);
         });

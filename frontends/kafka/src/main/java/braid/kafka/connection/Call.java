@@ -1,5 +1,6 @@
 package braid.kafka.connection;
 
+import braid.host.Loop;
 import braid.kafka.Broker;
 import braid.kafka.KafkaErrors;
 import braid.kafka.group.StoredGroup;
@@ -10,6 +11,7 @@ import braid.model.Limits;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.FindDelivered;
 import braid.server.ClientPresence;
+import braid.server.FrontendContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,19 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
         return new Call<>(broker, connection, head, other);
     }
 
+    public FrontendContext context() {
+        return broker.context;
+    }
+
+    public Loop loop() {
+        return broker.loop;
+    }
+
+    /** Returns the caller's consumer group of this name, if this frontend coordinates it. */
+    public CompletableFuture<StoredGroup> group(String name) {
+        return broker.coordinator.find(caller(), name);
+    }
+
     public Caller caller() {
         return connection.login.caller();
     }
@@ -65,7 +80,7 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
     public <R> CompletableFuture<R> withGroup(
             String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
         return KafkaErrors.orElse(
-                broker.coordinator.find(broker, caller(), name).thenCompose(answer), why -> {
+                group(name).thenCompose(answer), why -> {
                     if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
                         complain("cannot use group '" + name + "': " + why.getMessage());
                     }

@@ -79,7 +79,7 @@ public final class Claims {
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         return claim(call, name, offset).thenCompose(claim -> {
             RecordDeletion.requireKept(call.broker(), claim, offset);
-            return gate.admit(call.broker().loop, claim, offset);
+            return gate.admit(call.loop(), claim, offset);
         });
     }
 
@@ -133,7 +133,7 @@ public final class Claims {
         // The cache may drop the batches meanwhile. The reply is written as it completes.
         borrowed.forEach(ByteBuf::retain);
         CompletableFuture<FetchResponseData> witnessed = new CompletableFuture<>();
-        var unused = call.broker().context.tellWitnesses(call.client(), reached).whenComplete((heard, failure) -> {
+        var unused = call.context().tellWitnesses(call.client(), reached).whenComplete((heard, failure) -> {
             witnessed.complete(reply);
             borrowed.forEach(ByteBuf::release);
         });
@@ -240,7 +240,7 @@ public final class Claims {
             hasDelivered = true;
             call.connection().channel.closeFuture().addListener(closed -> isOpen.set(false));
         }
-        call.broker().context.addDelivery(call.client(), claim.feed, claim.stream, from, to, isOpen::get);
+        call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isOpen::get);
     }
 
     private CompletableFuture<Long> requireExists(

@@ -162,7 +162,7 @@ public final class Fetch {
     }
 
     private Loop.Timer after(long micros, Runnable work) {
-        return call.broker().loop.schedule(micros, () -> step(work));
+        return call.loop().schedule(micros, () -> step(work));
     }
 
     void onMore(long bytes) {
@@ -191,7 +191,7 @@ public final class Fetch {
         item.isSlow = call.broker().cache.slowOpenings.take(client, name);
         item.lastTurn = call.connection().fetchTurns.lastTurnOf(name);
         RequestBoundary.run(
-                call.broker().loop,
+                call.loop(),
                 () -> item.claiming = call.connection()
                         .claims
                         .toFetch(call, name, asked.offset)
@@ -228,7 +228,7 @@ public final class Fetch {
      * has one new batch, which is copied to every socket while it is in the processor's cache.
      */
     private void park() {
-        Loop loop = call.broker().loop;
+        Loop loop = call.loop();
         long waitMicros = 1000L * Math.max(0, Math.min(call.request().maxWaitMs(), MAX_WAIT_MILLIS));
         if (call.request().minBytes() >= PATIENT_BYTES && waitMicros > 0) {
             waitMicros -= (loop.nowMicros() - call.broker().startedAt) % waitMicros;
@@ -372,7 +372,7 @@ public final class Fetch {
             if (item.refusal != null) {
                 refuse(item, item.refusal);
             }
-            if (item.asked.onAnswer(item.answer, call.broker().loop.nowMicros())) {
+            if (item.asked.onAnswer(item.answer, call.loop().nowMicros())) {
                 news.add(item.asked);
             }
             letFallQuiet(item);

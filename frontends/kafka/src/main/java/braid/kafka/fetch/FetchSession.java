@@ -107,7 +107,7 @@ public final class FetchSession {
         }
         call.requireFew(partitions.keySet());
         call.connection().onFetchSession(bytes);
-        ShardMap present = call.broker().context.shardMap();
+        ShardMap present = call.context().shardMap();
         if (!present.equals(shards)) {
             shards = present;
             partitions.values().forEach(AskedPartition::wake);

@@ -72,14 +72,14 @@ public final class Seeks {
             Call<?> call, Feed feed, int stream, long which) {
         long reader = which == EARLIEST_TIMESTAMP && SkipGuard.isNeededFor(call) ? SkipGuard.readerOf(call) : 0;
         if (reader != 0) {
-            call.broker().context.interruptDeliveries(call.client(), feed, stream);
+            call.context().interruptDeliveries(call.client(), feed, stream);
         }
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
                 .thenCompose(edge -> {
                     if (which == EARLIEST_TIMESTAMP
                             && edge.changes() > 0
-                            && !call.broker().context.isCompacted(feed)) {
+                            && !call.context().isCompacted(feed)) {
                         StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
                     }
                     if (edge.passesOverChanges()) {

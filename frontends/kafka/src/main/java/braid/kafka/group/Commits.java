@@ -150,9 +150,7 @@ public final class Commits {
         if (!isMember(call) || !SkipGuard.isNeededFor(call)) {
             return completedFuture(offset);
         }
-        return call.broker()
-                .coordinator
-                .find(call.broker(), call.caller(), call.request().groupId())
+        return call.group(call.request().groupId())
                 .thenCompose(stored -> stored.wouldSkip(call, call.request().memberId(), offset))
                 .thenCompose(skips -> skips
                         ? Futures.refused(ErrorCode.CURSOR_EXPIRED, "The commit would pass records that are gone.")
@@ -190,9 +188,7 @@ public final class Commits {
      */
     private static CompletableFuture<KafkaOffset> beyondTheEnd(
             Call<OffsetCommitRequestData> call, KafkaOffset offset, Throwable refusal) {
-        return call.broker()
-                .coordinator
-                .find(call.broker(), call.caller(), call.request().groupId())
+        return call.group(call.request().groupId())
                 .thenCompose(stored -> stored.group.isKafkaJs(call.request().memberId())
                         ? completedFuture(offset.beyond(call.connection().claims.endAtCommit(partitionOf(offset))))
                         : CompletableFuture.failedFuture(refusal));

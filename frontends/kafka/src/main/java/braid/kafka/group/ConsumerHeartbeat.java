@@ -47,7 +47,7 @@ public final class ConsumerHeartbeat {
     private ConsumerHeartbeat(Call<ConsumerGroupHeartbeatRequestData> call) {
         this.call = call;
         this.request = call.request();
-        var random = call.broker().loop.random();
+        var random = call.loop().random();
         this.id = request.memberId().isEmpty()
                 ? new Uuid(random.nextLong(), random.nextLong()).toString()
                 : request.memberId();
@@ -124,7 +124,7 @@ public final class ConsumerHeartbeat {
     /** Looks for new, grown and dropped topics. A heartbeat does not wait for that, so a group goes on while the catalog is down. */
     private Subscription latestOf(Member member) {
         Subscription known = member.lease().subscription();
-        long now = call.broker().loop.nowMicros();
+        long now = call.loop().nowMicros();
         if (member.lookup == null && (known.regex().isEmpty() || now - member.lookedUpAt >= PATTERN_LOOKUP_MICROS)) {
             member.lookedUpAt = now;
             member.lookup = known.resolve(call.caller());

@@ -1,7 +1,5 @@
 package braid.kafka.group;
 
-import braid.host.Loop;
-import braid.kafka.Broker;
 import braid.kafka.connection.Caller;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -9,6 +7,7 @@ import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.server.FrontendContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,12 +20,14 @@ public final class KafkaCoordinator {
     /** Each owner has a group's memory to itself. Only the true owner's can be read from the cluster, or stored. */
     private record Key(String owner, String name) {}
 
-    private final Loop loop;
+    private final FrontendContext context;
+    private final Caller own;
     private final CoordinatorLocator directory;
     private final Map<Key, StoredGroup> groups = new LinkedHashMap<>();
 
-    public KafkaCoordinator(Loop loop, CoordinatorLocator directory) {
-        this.loop = loop;
+    public KafkaCoordinator(FrontendContext context, Caller own, CoordinatorLocator directory) {
+        this.context = context;
+        this.own = own;
         this.directory = directory;
     }
 
@@ -48,7 +49,7 @@ public final class KafkaCoordinator {
                 .map(stored -> stored.group);
     }
 
-    public CompletableFuture<StoredGroup> find(Broker broker, Caller caller, String name) {
+    public CompletableFuture<StoredGroup> find(Caller caller, String name) {
         Key key = new Key(caller.owner, name);
         StoredGroup known = groups.get(key);
         if (known != null && known.hasAdmitted(caller) && !known.hasFailed() && !known.isIdle()) {
@@ -68,7 +69,7 @@ public final class KafkaCoordinator {
                                 present.close();
                             }
                             return new StoredGroup(
-                                    loop, broker.context::newShare, caller, broker.own, name, record, ticket);
+                                    context.loop(), context::newShare, caller, own, name, record, ticket);
                         })))
                 .thenApply(stored -> stored.admit(caller));
     }

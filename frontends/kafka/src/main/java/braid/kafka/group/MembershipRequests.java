@@ -52,7 +52,7 @@ public final class MembershipRequests {
                             .setErrorMessage(MissingFeatures.NO_TRANSACTIONS));
         }
         // With a coordinator, librdkafka asks for metadata, and gives that up for minutes if its token is suspended.
-        CompletableFuture<?> served = call.broker().context.isSecured()
+        CompletableFuture<?> served = call.context().isSecured()
                 ? call.caller().client.call(new FindBrokers())
                 : completedFuture(null);
         return served.thenCompose(yes -> call.broker().directory.refresh()).thenApply(brokers -> {
@@ -68,7 +68,7 @@ public final class MembershipRequests {
         if (request.sessionTimeoutMs() < MIN_SESSION_MILLIS || request.sessionTimeoutMs() > MAX_SESSION_MILLIS) {
             return completedFuture(Member.joinRefusal(request.memberId(), Errors.INVALID_SESSION_TIMEOUT));
         }
-        RandomGenerator random = call.broker().loop.random();
+        RandomGenerator random = call.loop().random();
         boolean hasId = !request.memberId().isEmpty();
         String id = hasId
                 ? request.memberId()
@@ -78,7 +78,7 @@ public final class MembershipRequests {
             // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
             // And a static one must show that it lived when its join arrived, or it could fence its successor.
             call.connection().offeredMemberId = isStatic ? Member.offeredId(id) : id;
-            call.connection().offeredAt = call.broker().loop.nowMicros();
+            call.connection().offeredAt = call.loop().nowMicros();
             return completedFuture(Member.joinRefusal(call.connection().offeredMemberId, Errors.MEMBER_ID_REQUIRED));
         }
         boolean isNew = !hasId || id.equals(call.connection().offeredMemberId);

@@ -120,9 +120,7 @@ final class OffsetFetches {
                 || last.outsiders().contains(consumer)) {
             return completedFuture(null);
         }
-        CompletableFuture<Void> noted = call.broker()
-                .coordinator
-                .find(call.broker(), call.caller(), call.request().groupId())
+        CompletableFuture<Void> noted = call.group(call.request().groupId())
                 .thenCompose(stored -> {
                     if (stored.exists() && stored.group.phase() == Group.Phase.EMPTY) {
                         stored.group.onOutsider(consumer);
@@ -285,9 +283,7 @@ final class OffsetFetches {
         if (starts.isEmpty()) {
             return completedFuture(null);
         }
-        return call.broker()
-                .coordinator
-                .find(call.broker(), call.caller(), call.request().groupId())
+        return call.group(call.request().groupId())
                 .thenCompose(stored -> {
                     List<KafkaOffset> absent = starts.stream()
                             .filter(start -> stored.identityOf(Commits.partitionOf(start))

@@ -42,9 +42,7 @@ final class OutageCommit {
 
     private CompletableFuture<Long> stored(Feed feed, int partition) {
         if (group == null) {
-            group = call.broker()
-                    .coordinator
-                    .find(call.broker(), call.caller(), call.request().groupId());
+            group = call.group(call.request().groupId());
         }
         return group.thenApply(stored -> stored.offsetIn(new TopicPartition(feed.name(), partition))
                 .filter(last -> last.identity() == feed.identity() && last.wasReached())

@@ -1,6 +1,5 @@
 package braid.kafka.produce;
 
-import braid.kafka.Broker;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Call;
 import braid.link.Futures;
@@ -74,7 +73,7 @@ public final class KeyPlacement {
     }
 
     private void count(Call<?> call, Feed table, Set<Integer> keys) {
-        KeyRule rule = call.broker().context.current(table).keyRule();
+        KeyRule rule = call.context().current(table).keyRule();
         if (rule == null || rule.isFirm() || rule.keys().containsAll(keys)) {
             return;
         }
@@ -90,13 +89,12 @@ public final class KeyPlacement {
 
     /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
     private CompletableFuture<Void> propose(Call<?> call, Feed table, List<Partitioner> fitting, Set<Integer> keys) {
-        Broker broker = call.broker();
         Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
         asking.put(table.identity(), now);
         var unused = call.caller()
                 .client
                 .call(new ProposePartitioner(table.id(), table.identity(), fitting, List.copyOf(keys)))
-                .thenCompose(done -> broker.context.refreshCatalog())
+                .thenCompose(done -> call.context().refreshCatalog())
                 .whenComplete((fresh, failure) -> {
                     asking.remove(table.identity());
                     if (failure == null) {
@@ -105,7 +103,7 @@ public final class KeyPlacement {
                     } else if (Futures.isRefusal(failure, ErrorCode.NOT_FOUND)) {
                         now.ended.completeExceptionally(failure);
                     } else {
-                        broker.loop.schedule(RETRY_PAUSE_MICROS, () -> now.ended.complete(null));
+                        call.loop().schedule(RETRY_PAUSE_MICROS, () -> now.ended.complete(null));
                     }
                 });
         return now.ended;

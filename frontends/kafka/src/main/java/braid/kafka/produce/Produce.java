@@ -125,7 +125,7 @@ public final class Produce {
             refuse(topic, answer, why);
             return null;
         };
-        Assurance assurance = new Assurance(call.broker().context);
+        Assurance assurance = new Assurance(call.context());
         call.connection()
                 .beforeReply(() -> Optional.ofNullable(assurance.doubt())
                         .filter(doubt -> answer.errorCode() == Errors.NONE.code())
@@ -161,7 +161,7 @@ public final class Produce {
                 obstacle = trySave(table, data, answer, assurance, onStarted);
             } catch (BraidException refusal) {
                 // The memory budget paces the batches that are taken. One that is refused may have cost as much.
-                return Broker.pause(call.broker().loop, 0)
+                return Broker.pause(call.loop(), 0)
                         .thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
             }
             return obstacle == null
@@ -225,7 +225,7 @@ public final class Produce {
 
     /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
     private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
-        Feed current = call.broker().context.current(table);
+        Feed current = call.context().current(table);
         try {
             if (!table.isPinned() && current.keyRule() == null) {
                 return call.broker().keyOrder.admit(sent, decoded.changes());
