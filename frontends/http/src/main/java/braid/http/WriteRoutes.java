@@ -133,7 +133,7 @@ final class WriteRoutes {
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
         }
         Authenticator.Way way = wayOf(exchange, body);
-        WriteScope errand = startErrand(exchange, writer.isPresent() || named.isPresent());
+        WriteScope scope = startScope(exchange, writer.isPresent() || named.isPresent());
         int count = changes.size();
         CompletableFuture<?> saved = named.isPresent()
                 ? lookUp(exchange, patienceMicros)
@@ -142,18 +142,18 @@ final class WriteRoutes {
                                         .save(
                                                 table,
                                                 changes,
-                                                part -> way.plain().save(errand, part)),
+                                                part -> way.plain().save(scope, part)),
                                 site.loop)
                 : (writer.isPresent()
                                 ? writeOnce(
                                         exchange,
                                         way.sender(),
                                         patienceMicros,
-                                        errand,
+                                        scope,
                                         writer.get(),
                                         number.orElseThrow() + 1,
                                         changes)
-                                : writePlainly(exchange, way.plain(), patienceMicros, errand, changes))
+                                : writePlainly(exchange, way.plain(), patienceMicros, scope, changes))
                         .thenApply(outcome -> answer(exchange.name(), count, outcome, writer));
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
@@ -180,27 +180,27 @@ final class WriteRoutes {
     }
 
     /** Ends the writing with the exchange, and holds back a refusal until nothing can be saved behind the client's next write. */
-    private WriteScope startErrand(Exchange exchange, boolean numbered) {
-        WriteScope errand = new WriteScope(site.context);
-        exchange.onClientMayHaveLeft(errand::withdraw);
+    private WriteScope startScope(Exchange exchange, boolean numbered) {
+        WriteScope scope = new WriteScope(site.context);
+        exchange.onClientMayHaveLeft(scope::withdraw);
         exchange.onRefusal(refusal -> {
-            BraidException why = errand.withdraw(refusal);
+            BraidException why = scope.withdraw(refusal);
             exchange.when(
-                    errand.lapsed(), lapsed -> exchange.fail(why.isRetryable() && !numbered ? inDoubt(why) : why));
+                    scope.lapsed(), lapsed -> exchange.fail(why.isRetryable() && !numbered ? inDoubt(why) : why));
         });
-        return errand;
+        return scope;
     }
 
     private CompletableFuture<BodyWrite.Outcome> writePlainly(
             Exchange exchange,
             PlainSessions sessions,
             long patienceMicros,
-            WriteScope errand,
+            WriteScope scope,
             List<ChangeInput> changes) {
         return lookUp(exchange, patienceMicros)
                 .thenComposeAsync(
                         table -> new BodyWrite(
-                                        site.context, table, changes, (part, index) -> sessions.save(errand, part))
+                                        site.context, table, changes, (part, index) -> sessions.save(scope, part))
                                 .save(),
                         site.loop);
     }
@@ -226,7 +226,7 @@ final class WriteRoutes {
             Exchange exchange,
             BatchSender sender,
             long patienceMicros,
-            WriteScope errand,
+            WriteScope scope,
             WriterId writer,
             int number,
             List<ChangeInput> changes) {
@@ -245,7 +245,7 @@ final class WriteRoutes {
                                                             changes,
                                                             numbered(
                                                                     exchange,
-                                                                    errand,
+                                                                    scope,
                                                                     sender,
                                                                     patienceMicros,
                                                                     writer,
@@ -259,7 +259,7 @@ final class WriteRoutes {
 
     private BodyWrite.Sender numbered(
             Exchange exchange,
-            WriteScope errand,
+            WriteScope scope,
             BatchSender sender,
             long patienceMicros,
             WriterId writer,
@@ -296,7 +296,7 @@ final class WriteRoutes {
             @Override
             public CompletableFuture<Ack> save(Part part, int index) {
                 Numbers place = numbers.apply(index).following(writer.reached().get(part.shard()));
-                return sender.save(errand, part, place, deadline - site.loop.nowMicros())
+                return sender.save(scope, part, place, deadline - site.loop.nowMicros())
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                                 ofOneShard(failure, number - 1, "Some of this request's changes may be saved.")));
             }

@@ -54,14 +54,14 @@ public final class BatchSender {
 
     /** One attempt to save a batch. */
     private static final class Copy {
-        final WriteScope errand;
+        final WriteScope scope;
         final Batch batch;
         final CompletableFuture<Ack> answer = new CompletableFuture<>();
         Loop.Timer timeout = () -> {};
         long sentAt;
 
-        Copy(WriteScope errand, Batch batch) {
-            this.errand = errand;
+        Copy(WriteScope scope, Batch batch) {
+            this.scope = scope;
             this.batch = batch;
         }
 
@@ -94,17 +94,17 @@ public final class BatchSender {
     }
 
     /**
-     * Sends a batch until it is saved, a refusal is final, the disks are full, time is up, or the errand is withdrawn.
+     * Sends a batch until it is saved, a refusal is final, the disks are full, time is up, or the scope is withdrawn.
      * {@code DISK_FULL} means that no copy was saved.
      */
-    public CompletableFuture<Ack> save(WriteScope errand, Part part, Numbers numbers, long forMicros) {
+    public CompletableFuture<Ack> save(WriteScope scope, Part part, Numbers numbers, long forMicros) {
         Batch batch = part.toBatch(numbers);
         Set<ErrorCode> refusals = EnumSet.noneOf(ErrorCode.class);
         return Futures.retrying(
                         loop,
                         forMicros,
-                        () -> !refusals.contains(ErrorCode.DISK_FULL) && errand.whyWithdrawn() == null,
-                        () -> attempt(new Copy(errand, batch)).exceptionallyCompose(error -> {
+                        () -> !refusals.contains(ErrorCode.DISK_FULL) && scope.whyWithdrawn() == null,
+                        () -> attempt(new Copy(scope, batch)).exceptionallyCompose(error -> {
                             if (Futures.cause(error) instanceof BraidException refusal) {
                                 refusals.add(refusal.code());
                             }
@@ -190,7 +190,7 @@ public final class BatchSender {
     private @Nullable BraidException start(Copy copy, List<Batch> message) {
         Deadlines ofShard = deadlinesOf(copy.batch.shard());
         Batch batch = copy.batch.until(ofShard.next());
-        BraidException obstacle = closed ? closing() : copy.errand.obstacle();
+        BraidException obstacle = closed ? closing() : copy.scope.obstacle();
         if (obstacle != null) {
             return obstacle;
         }
@@ -199,7 +199,7 @@ public final class BatchSender {
         }
         message.add(batch);
         copy.sentAt = loop.nowMicros();
-        copy.errand.onSent(ofShard.lapseAt());
+        copy.scope.onSent(ofShard.lapseAt());
         copy.timeout = loop.schedule(
                 LIVES_TO_WAIT * ofShard.lifeMicros(),
                 () -> fail(copy, new BraidException(ErrorCode.TIMED_OUT, "The shard has not answered.")));
@@ -229,7 +229,7 @@ public final class BatchSender {
             return;
         }
         copy.timeout.cancel();
-        copy.errand.onAnswered();
+        copy.scope.onAnswered();
         Failure failure = ack.failure();
         if (failure == null) {
             copy.answer.complete(ack);

@@ -53,15 +53,15 @@ public final class PlainSessions {
     }
 
     /** Saves a part. Two that must keep their order must not be under way together. */
-    public CompletableFuture<Ack> save(WriteScope errand, Part part) {
+    public CompletableFuture<Ack> save(WriteScope scope, Part part) {
         ToShard way = wayTo(part.shard());
         return Futures.retrying(
-                        loop, WHILE_WANTED, () -> errand.whyWithdrawn() == null, () -> recentStamp(part.shard()))
+                        loop, WHILE_WANTED, () -> scope.whyWithdrawn() == null, () -> recentStamp(part.shard()))
                 .thenCompose(since -> {
                     Session session =
                             way.free.isEmpty() ? new Session(loop.random().nextLong(), 0) : way.free.pop();
                     Numbers numbers = new Numbers(session.id, since, session.last + 1, session.last, ANY_RECOVERIES);
-                    return sender.save(errand, part, numbers, WHILE_WANTED).whenComplete((ack, failure) -> {
+                    return sender.save(scope, part, numbers, WHILE_WANTED).whenComplete((ack, failure) -> {
                         way.free.push(new Session(session.id, numbers.number()));
                         if (failure == null) {
                             onClosed(way, ack.stamp());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The writing that a frontend does for one client, which must not outlast that client's wait.
  *
  * <p>A client that is refused or hung up on writes on elsewhere. So a frontend first {@linkplain #withdraw withdraws} the
- * errand, and tells the client only when its copies have {@linkplain #lapsed lapsed}. Owned by the loop.
+ * scope, and tells the client only when its copies have {@linkplain #lapsed lapsed}. Owned by the loop.
  */
 public final class WriteScope {
     private final FrontendContext context;
@@ -39,7 +39,7 @@ public final class WriteScope {
         outlastsPauses = outlasts;
     }
 
-    /** Returns whether the node's trouble, if it has any, leaves this errand alone. */
+    /** Returns whether the node's trouble, if it has any, leaves this scope alone. */
     public boolean outlastsTrouble() {
         return outlastsPauses && !context.isCutOff();
     }
@@ -49,7 +49,7 @@ public final class WriteScope {
         hold = hold.isDone() ? check.get() : hold;
     }
 
-    /** Returns why nothing more may be sent, or null. A node that sends its clients away ends their errands. */
+    /** Returns why nothing more may be sent, or null. A node that sends its clients away ends their scopes. */
     public @Nullable BraidException whyWithdrawn() {
         return context.trouble()
                 .filter(why -> !outlastsTrouble())

@@ -95,7 +95,7 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
     public final FetchTurns fetchTurns = new FetchTurns();
     public final FetchSession fetchSession;
     public final SentAnswers answers = new SentAnswers();
-    public final WriteScope errand;
+    public final WriteScope scope;
     public final WriteQueue writes;
     public final ProducerHandover handover;
     public final Departure departure;
@@ -161,8 +161,8 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
 
     public KafkaConnection(Broker broker, Channel channel, String host, Login login) {
         this.fetchSession = new FetchSession(broker.loop);
-        this.errand = new WriteScope(broker.context);
-        this.writes = new WriteQueue(broker.context, errand);
+        this.scope = new WriteScope(broker.context);
+        this.writes = new WriteQueue(broker.context, scope);
         this.handover = new ProducerHandover(broker.context);
         this.departure = new Departure(broker.context);
         this.login = login;
@@ -255,7 +255,7 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
         account = accountOf(topic);
         started.getLast().wantsReply = wantsReply;
         awaitsAnswersToWrites = wantsReply;
-        errand.setOutlastsPauses(leftovers.mustBeSaved());
+        scope.setOutlastsPauses(leftovers.mustBeSaved());
     }
 
     /** Lets the present request amend its reply when that is about to leave, which may be long after it was made. */
@@ -282,13 +282,13 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
 
     /** Sends the client away. But after a mere pause, what a producer with acks=0 has sent is saved unless it has moved on. */
     public void onTrouble(BraidException why) {
-        if (!errand.outlastsTrouble()) {
+        if (!scope.outlastsTrouble()) {
             drop(why.getMessage());
             return;
         }
-        errand.holdFor(() -> handover.mayGoOnAfterPause().thenAccept(mayGoOn -> {
+        scope.holdFor(() -> handover.mayGoOnAfterPause().thenAccept(mayGoOn -> {
             if (!mayGoOn || !leftovers.mustBeSaved()) {
-                errand.withdraw(why);
+                scope.withdraw(why);
                 drop(why.getMessage());
             }
         }));
@@ -314,8 +314,8 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
         }
         if (handover.hasWritten()) {
             broker.loop.execute(() -> {
-                errand.withdraw(new BraidException(ErrorCode.UNAVAILABLE, "The producer was disconnected: " + why));
-                var unused = errand.lapsed().thenRun(close);
+                scope.withdraw(new BraidException(ErrorCode.UNAVAILABLE, "The producer was disconnected: " + why));
+                var unused = scope.lapsed().thenRun(close);
             });
         } else {
             close.run();
@@ -508,7 +508,7 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
             departure.onOrderlyClose(id);
         }
         if (awaitsAnswersToWrites) {
-            errand.withdraw(
+            scope.withdraw(
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));
         }
         broker.forget(this);

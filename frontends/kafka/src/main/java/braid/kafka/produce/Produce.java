@@ -273,7 +273,7 @@ public final class Produce {
         return call.caller()
                 .outbox
                 .add(
-                        call.connection().errand,
+                        call.connection().scope,
                         table,
                         new ProducerBatch(
                                 table.id(),
@@ -325,7 +325,7 @@ public final class Produce {
                 .setErrorMessage(ReplyText.of(why))
                 .setBaseOffset(noOffset());
         String refused = "a write to " + topic + " was refused: " + why.getMessage();
-        if (call.request().acks() == 0 && call.connection().errand.whyWithdrawn() == null) {
+        if (call.request().acks() == 0 && call.connection().scope.whyWithdrawn() == null) {
             call.connection().reportLoss(refused); // To hang up would lose the writes around this one.
         } else if (call.request().acks() == 0) {
             call.connection().drop(refused);

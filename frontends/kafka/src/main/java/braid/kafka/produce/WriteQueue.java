@@ -60,7 +60,7 @@ public final class WriteQueue {
 
     private final FrontendContext context;
     private final Loop loop;
-    private final WriteScope errand;
+    private final WriteScope scope;
     private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
 
     /** For each shard with a batch under way, what is to follow that. */
@@ -83,10 +83,10 @@ public final class WriteQueue {
     /** Whether some of the last batch has yet to get its place in the order. */
     private boolean busy;
 
-    public WriteQueue(FrontendContext context, WriteScope errand) {
+    public WriteQueue(FrontendContext context, WriteScope scope) {
         this.context = context;
         this.loop = context.loop();
-        this.errand = errand;
+        this.scope = scope;
     }
 
     /** Completes when one batch may be written, at once. Until then it need not be decompressed. */
@@ -122,7 +122,7 @@ public final class WriteQueue {
                 .thenCompose(saved -> assurance.confirm())
                 .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
-                        failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
+                        failure -> scope.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
 
     /** Returns the shards that have not answered a batch which was begun by this time. */
@@ -290,7 +290,7 @@ public final class WriteQueue {
 
     private CompletableFuture<Ack> save(Caller caller, Part batch, long waitsUntil) {
         return caller.sessions
-                .save(errand, batch)
+                .save(scope, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
                                 && loop.nowMicros() < waitsUntil
