@@ -30,10 +30,8 @@ final class Partitioners {
         shards.serve(
                 ReadPartitioners.class,
                 (shard, read) -> shard.closeForRecord()
-                        .thenApply(stamp -> inUse(
-                                shard,
-                                read.table(),
-                                Stamps.toMillis(stamp) - catalog.retentionMillis())));
+                        .thenApply(stamp ->
+                                inUse(shard, read.table(), Stamps.toMillis(stamp) - catalog.retentionMillis())));
     }
 
     private static PartitionersInUse inUse(Shard shard, long table, long keptSinceMillis) {

@@ -116,8 +116,7 @@ final class Copier {
             }
             int node = sources.get(source);
             OfferFiles offer = offered.get(node);
-            return peers
-                    .call(node, new GetOutline(shard, stamp))
+            return peers.call(node, new GetOutline(shard, stamp))
                     .thenCompose(reply -> file(
                             node, offer == null ? reply.outline() : Offers.sharedPart(reply.outline(), offer, history)))
                     .exceptionallyCompose(
@@ -161,8 +160,7 @@ final class Copier {
         }
 
         private CompletableFuture<Bytes> pieces(int node, long start, int part, ByteWriter received) {
-            return peers
-                    .call(node, new GetPiece(shard, start, part, received.size()))
+            return peers.call(node, new GetPiece(shard, start, part, received.size()))
                     .thenCompose(piece -> {
                         received.writeRaw(piece.bytes());
                         bytesCopied += piece.bytes().length();

@@ -24,8 +24,7 @@ final class FileAges {
     FileAges(Loop loop, Peers peers, RunningClock clock, int shard, List<Integer> replicas) {
         this.clock = clock;
         for (int node : replicas) {
-            Futures.whenDone(
-                    loop, peers.call(node, new GetEndedFiles(shard)), this::hear, silent -> {});
+            Futures.whenDone(loop, peers.call(node, new GetEndedFiles(shard)), this::hear, silent -> {});
         }
     }
 

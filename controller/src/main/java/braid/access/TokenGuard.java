@@ -78,7 +78,11 @@ final class TokenGuard implements Access {
         this.permit = new RecoveryPermit(context);
         this.suspension = suspension;
         this.rights = new Rights(context.catalog());
-        this.lease = new Lease(context.loop(), context.catalog(), context.self(), why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
+        this.lease = new Lease(
+                context.loop(),
+                context.catalog(),
+                context.self(),
+                why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
     }
 
     static TokenGuard start(NodeContext context, Security security) {

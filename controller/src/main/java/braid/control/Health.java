@@ -35,7 +35,13 @@ final class Health {
     private final Pace pace;
     private @Nullable CompletableFuture<ClusterStatus> next;
 
-    Health(Loop loop, Dispatcher dispatcher, NodeConfig config, CatalogCopy catalog, Surveyor surveyor, Founding founding) {
+    Health(
+            Loop loop,
+            Dispatcher dispatcher,
+            NodeConfig config,
+            CatalogCopy catalog,
+            Surveyor surveyor,
+            Founding founding) {
         this.dispatcher = dispatcher;
         this.config = config;
         this.catalog = catalog;
@@ -65,8 +71,7 @@ final class Health {
                 ? completedFuture(false)
                 : catalog.refresh().handle((done, behind) -> behind == null);
         return fresh.thenCompose(current -> surveyor.surveyAll()
-                        .thenApply(census ->
-                                Assessment.of(catalog, current, census, config, founding.waitingFor())))
+                        .thenApply(census -> Assessment.of(catalog, current, census, config, founding.waitingFor())))
                 .thenApply(this::withOutage);
     }
 

@@ -51,7 +51,9 @@ public final class Monitor {
         this.reporter = new Reporter(context, catalog, control, remoteQueries);
         this.control = control;
         this.readiness = new CachedValue<>(
-                context.loop(), new ReadinessCheck(context.loop(), context.leaders(), context.self(), shards, catalog, control::waitingFor)::run);
+                context.loop(),
+                new ReadinessCheck(
+                        context.loop(), context.leaders(), context.self(), shards, catalog, control::waitingFor)::run);
         this.sources = new CachedValue<>(context.loop(), new SourceStatuses(context)::all);
         this.summary = new CachedValue<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new CachedValue<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));

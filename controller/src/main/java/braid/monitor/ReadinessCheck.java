@@ -50,7 +50,13 @@ final class ReadinessCheck {
     private final long startedAt;
 
     /** {@code unformed} says what a new cluster waits for, and gives null for any other. */
-    ReadinessCheck(Loop loop, Leaders leaders, int self, Shards shards, CatalogCopy catalog, Supplier<@Nullable String> unformed) {
+    ReadinessCheck(
+            Loop loop,
+            Leaders leaders,
+            int self,
+            Shards shards,
+            CatalogCopy catalog,
+            Supplier<@Nullable String> unformed) {
         this.loop = loop;
         this.leaders = leaders;
         this.self = self;
@@ -115,10 +121,9 @@ final class ReadinessCheck {
         Futures.whenDone(
                 loop,
                 leaders.callOnce(new ReadClosedStamp(id)),
-                closed -> loop
-                        .schedule(
-                                replica.lastStamp() >= closed.stamp() ? 0 : GRACE_MICROS,
-                                () -> trouble.complete(replica.lastStamp() >= closed.stamp() ? "" : BEHIND)),
+                closed -> loop.schedule(
+                        replica.lastStamp() >= closed.stamp() ? 0 : GRACE_MICROS,
+                        () -> trouble.complete(replica.lastStamp() >= closed.stamp() ? "" : BEHIND)),
                 refusal -> trouble.complete(OUT_OF_TOUCH));
         return trouble;
     }

@@ -63,8 +63,7 @@ final class RemoteQueries {
         if (ways == null) {
             ways = new ProbeTree(catalog);
         }
-        Task task =
-                new Task(node == self ? List.of(node) : ways.to(node), request, new CompletableFuture<>());
+        Task task = new Task(node == self ? List.of(node) : ways.to(node), request, new CompletableFuture<>());
         add(task);
         return (CompletableFuture<R>) task.reply;
     }

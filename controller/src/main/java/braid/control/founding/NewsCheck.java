@@ -72,8 +72,7 @@ public final class NewsCheck {
         return shard != Catalog.SHARD
                 && own != null
                 && !catalog.hasBeenCurrent()
-                && own.members().voters().stream()
-                        .anyMatch(node -> node != self && replicas.reachedAs(node) == 0);
+                && own.members().voters().stream().anyMatch(node -> node != self && replicas.reachedAs(node) == 0);
     }
 
     private CompletableFuture<Void> whileItNeedsTheCatalog(int shard) {
@@ -104,8 +103,7 @@ public final class NewsCheck {
         CompletableFuture<?> answer = node >= CatalogCopy.FIRST_SEED
                 ? founders.judge(node - CatalogCopy.FIRST_SEED, greeter.greetPatiently(node))
                 : greeter.greetPatiently(node);
-        return Futures.within(
-                loop, PATIENCE_MICROS, answer.handle((card, silence) -> silence == null), false);
+        return Futures.within(loop, PATIENCE_MICROS, answer.handle((card, silence) -> silence == null), false);
     }
 
     private Stream<Integer> informants() {

@@ -118,8 +118,7 @@ final class TopicRules {
         if (table.keyRule() != null) {
             return completedFuture(table.keyRule());
         }
-        return leaders
-                .call(new ReadPartitioners(table.tables().get(0).foundingShardOf(0), table.identity()))
+        return leaders.call(new ReadPartitioners(table.tables().get(0).foundingShardOf(0), table.identity()))
                 .thenApply(inUse -> inUse.hashes().isEmpty()
                         ? KeyRule.of(Partitioner.AUTO)
                         : KeyRule.learnt(inUse.hashes().size() == 1 ? inUse.hashes() : List.of()));

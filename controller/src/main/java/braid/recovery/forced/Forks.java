@@ -79,8 +79,7 @@ public final class Forks {
         // As a CONFLICT it would stop the other node too.
         throw new BraidException(
                 ErrorCode.UNAVAILABLE,
-                "Nodes %d and %d have histories from different forced recoveries."
-                        .formatted(self, other.node()));
+                "Nodes %d and %d have histories from different forced recoveries.".formatted(self, other.node()));
     }
 
     private static BraidException conflict(int other) {

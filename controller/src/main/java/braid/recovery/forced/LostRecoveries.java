@@ -54,10 +54,7 @@ final class LostRecoveries {
         for (Shard shard : shards.all()) {
             if (shard.id() != Catalog.SHARD && shard.replica().isLeader() && !isStray(shard) && busy.add(shard.id())) {
                 Futures.whenDone(
-                        loop,
-                        compare(shard),
-                        done -> busy.remove(shard.id()),
-                        refusal -> busy.remove(shard.id()));
+                        loop, compare(shard), done -> busy.remove(shard.id()), refusal -> busy.remove(shard.id()));
             }
         }
     }

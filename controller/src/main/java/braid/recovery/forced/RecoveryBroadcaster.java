@@ -45,8 +45,7 @@ final class RecoveryBroadcaster {
     CompletableFuture<?> tellAll(Census census) {
         Map<Edition, Proclaim> byEdition = new HashMap<>();
         return Futures.all(census.reports().stream()
-                .filter(report ->
-                        report.node() != self && catalog.edition().isAfter(report.edition()))
+                .filter(report -> report.node() != self && catalog.edition().isAfter(report.edition()))
                 .map(report -> tell(report, byEdition.computeIfAbsent(report.edition(), this::newsAfter)))
                 .toList());
     }

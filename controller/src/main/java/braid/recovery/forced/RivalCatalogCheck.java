@@ -38,8 +38,7 @@ public final class RivalCatalogCheck {
 
     public void start() {
         catalog.onChange(() -> loop.execute(this::tellNeighbours));
-        loop
-                .execute(() -> childrenOf(catalog.replicasOf(Catalog.SHARD)).forEach(spreader::compareWith));
+        loop.execute(() -> childrenOf(catalog.replicasOf(Catalog.SHARD)).forEach(spreader::compareWith));
         loop.every(LOOK_MICROS, this::look);
     }
 

@@ -173,8 +173,8 @@ public final class ShardFinder {
         // A shard that has a note of its recovery is held until that is on record again.
         if (!found.note().isOfEra(found.term())) {
             // Nobody knows any longer how much that recovery kept.
-            Catalog.Recovery recovery = Catalog.Recovery.of(
-                    shard, Stamps.NONE, Catalog.Recovery.newShift(catalog, loop), loop);
+            Catalog.Recovery recovery =
+                    Catalog.Recovery.of(shard, Stamps.NONE, Catalog.Recovery.newShift(catalog, loop), loop);
             draft.put(
                     new Forced(0, recovery, found.voters().get(0), List.of(), 0),
                     catalog.recoveries().size());

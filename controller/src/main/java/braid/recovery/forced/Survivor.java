@@ -59,10 +59,7 @@ final class Survivor {
     private void look() {
         if (!working && !own().isEmpty()) {
             working = true;
-            loop
-                    .schedule(
-                            PAUSE_MICROS,
-                            () -> Futures.whenDone(loop, work(), done -> rest(), refusal -> rest()));
+            loop.schedule(PAUSE_MICROS, () -> Futures.whenDone(loop, work(), done -> rest(), refusal -> rest()));
         }
     }
 
@@ -75,8 +72,8 @@ final class Survivor {
     private CompletableFuture<?> work() {
         List<Takeover> over = own().stream().filter(this::isOver).toList();
         if (!over.isEmpty()) {
-            return leaders
-                    .callOnce(new TakenOver(over.stream().map(this::outcomeOf).toList()))
+            return leaders.callOnce(
+                            new TakenOver(over.stream().map(this::outcomeOf).toList()))
                     .thenCompose(done -> catalog.refresh())
                     .thenRun(() -> over.forEach(each -> replicas.changeMembers(each.shard(), each.voters())));
         }

@@ -21,11 +21,10 @@ record FolderMarks(Loop loop, Peers peers, Dispatcher dispatcher, CatalogCopy ca
     private static final long LONGEST_MICROS = 5_000_000;
 
     void serve(Replicas replicas) {
-        dispatcher
-                .serve(
-                        MarkFolder.class,
-                        (link, request) -> catalog.markFolder(replicas.incarnation())
-                                .thenApply(saved -> new Marked(replicas.incarnation())));
+        dispatcher.serve(
+                MarkFolder.class,
+                (link, request) -> catalog.markFolder(replicas.incarnation())
+                        .thenApply(saved -> new Marked(replicas.incarnation())));
     }
 
     /** Returns the folders of the nodes that answer within some time. */
@@ -38,8 +37,7 @@ record FolderMarks(Loop loop, Peers peers, Dispatcher dispatcher, CatalogCopy ca
     }
 
     private CompletableFuture<List<Folder>> ask(int node, long patienceMicros) {
-        return Futures.retrying(
-                        loop, patienceMicros, () -> peers.call(node, new MarkFolder()))
+        return Futures.retrying(loop, patienceMicros, () -> peers.call(node, new MarkFolder()))
                 .thenApply(marked -> List.of(new Folder(node, marked.mark())))
                 .exceptionally(silent -> List.of());
     }

@@ -185,8 +185,7 @@ final class WriteRoutes {
         exchange.onClientMayHaveLeft(scope::withdraw);
         exchange.onRefusal(refusal -> {
             BraidException why = scope.withdraw(refusal);
-            exchange.when(
-                    scope.lapsed(), lapsed -> exchange.fail(why.isRetryable() && !numbered ? inDoubt(why) : why));
+            exchange.when(scope.lapsed(), lapsed -> exchange.fail(why.isRetryable() && !numbered ? inDoubt(why) : why));
         });
         return scope;
     }

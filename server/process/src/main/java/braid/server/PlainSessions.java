@@ -55,8 +55,7 @@ public final class PlainSessions {
     /** Saves a part. Two that must keep their order must not be under way together. */
     public CompletableFuture<Ack> save(WriteScope scope, Part part) {
         ToShard way = wayTo(part.shard());
-        return Futures.retrying(
-                        loop, WHILE_WANTED, () -> scope.whyWithdrawn() == null, () -> recentStamp(part.shard()))
+        return Futures.retrying(loop, WHILE_WANTED, () -> scope.whyWithdrawn() == null, () -> recentStamp(part.shard()))
                 .thenCompose(since -> {
                     Session session =
                             way.free.isEmpty() ? new Session(loop.random().nextLong(), 0) : way.free.pop();

@@ -79,13 +79,12 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
     /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */
     public <R> CompletableFuture<R> withGroup(
             String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
-        return KafkaErrors.orElse(
-                group(name).thenCompose(answer), why -> {
-                    if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
-                        complain("cannot use group '" + name + "': " + why.getMessage());
-                    }
-                    return refuse.apply(KafkaErrors.ofGroup(why));
-                });
+        return KafkaErrors.orElse(group(name).thenCompose(answer), why -> {
+            if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
+                complain("cannot use group '" + name + "': " + why.getMessage());
+            }
+            return refuse.apply(KafkaErrors.ofGroup(why));
+        });
     }
 
     /** Completes if the client still waits for the answer, so that a change cannot land behind its later ones. */

@@ -52,9 +52,8 @@ public final class MembershipRequests {
                             .setErrorMessage(MissingFeatures.NO_TRANSACTIONS));
         }
         // With a coordinator, librdkafka asks for metadata, and gives that up for minutes if its token is suspended.
-        CompletableFuture<?> served = call.context().isSecured()
-                ? call.caller().client.call(new FindBrokers())
-                : completedFuture(null);
+        CompletableFuture<?> served =
+                call.context().isSecured() ? call.caller().client.call(new FindBrokers()) : completedFuture(null);
         return served.thenCompose(yes -> call.broker().directory.refresh()).thenApply(brokers -> {
             var coordinator =
                     CoordinatorLocator.coordinatorOf(brokers, call.request().key());

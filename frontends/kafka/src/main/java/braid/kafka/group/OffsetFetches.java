@@ -120,13 +120,12 @@ final class OffsetFetches {
                 || last.outsiders().contains(consumer)) {
             return completedFuture(null);
         }
-        CompletableFuture<Void> noted = call.group(call.request().groupId())
-                .thenCompose(stored -> {
-                    if (stored.exists() && stored.group.phase() == Group.Phase.EMPTY) {
-                        stored.group.onOutsider(consumer);
-                    }
-                    return stored.settle();
-                });
+        CompletableFuture<Void> noted = call.group(call.request().groupId()).thenCompose(stored -> {
+            if (stored.exists() && stored.group.phase() == Group.Phase.EMPTY) {
+                stored.group.onOutsider(consumer);
+            }
+            return stored.settle();
+        });
         // Whoever may only look at the group, or has asked another node, still gets its answer.
         return noted.exceptionally(refused -> null);
     }

@@ -161,8 +161,7 @@ public final class Produce {
                 obstacle = trySave(table, data, answer, assurance, onStarted);
             } catch (BraidException refusal) {
                 // The memory budget paces the batches that are taken. One that is refused may have cost as much.
-                return Broker.pause(call.loop(), 0)
-                        .thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
+                return Broker.pause(call.loop(), 0).thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
             }
             return obstacle == null
                     ? completedFuture(null)
