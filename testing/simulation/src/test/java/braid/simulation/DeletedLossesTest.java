@@ -1,5 +1,10 @@
 package braid.simulation;
 
+import braid.model.Partitioner;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.utils.Utils;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,15 +33,13 @@ final class DeletedLossesTest extends Story {
     private static final int RECOVERED = 1;
 
     private SimKafkaClient kafka;
+    private Feed topic;
     private int partition;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void aConsumerFromTheEarliestGetsTheNewRecordsAndNoDeletedOne(int kept) {
-        start(6, 2, 20, 1);
-        Feed topic = world.await(cluster.operator.admin().createPinnedTable(TOPIC, 2));
-        partition = topic.tables().get(0).foundingShardOf(0) == RECOVERED ? 0 : 1;
-        kafka = new SimKafkaClient(cluster, cluster.newHost("job"));
+        startWithTopic();
         produce(kept);
         save(keyIn(RECOVERED)); // Its entry tells the disks that those are committed.
         pass(2);
@@ -44,16 +47,8 @@ final class DeletedLossesTest extends Story {
         survivor.host.kill();
         pass(2);
         produce(5);
-        world.await(cluster.operator.call(
-                new DeleteRecords(TOPIC, topic.identity(), List.of(new NewStart(partition, kept + 4)))));
-        cluster.replicasOf(RECOVERED).stream().filter(node -> node != survivor).forEach(node -> node.host.kill());
-        survivor.restart();
-        pass(5);
-        var step = world.await(cluster.operator.admin().previewRecovery(RECOVERED));
-        cluster.history.expectForcedRecovery().ofShard(RECOVERED, step.stamp(), step.lastStamp());
-        world.await(cluster.operator.admin().recover(step));
-        world.await(cluster.operator.admin().acceptNewGroups());
-        pass(2);
+        deleteBelow(kept + 4);
+        recoverFrom(survivor);
 
         assertThat(earliest()).isEqualTo(kept);
         PartitionData empty = fetch(kept);
@@ -70,10 +65,106 @@ final class DeletedLossesTest extends Story {
         }
     }
 
+    /** The survivor has the records, but cannot know that they were committed, so they get offsets of the new era. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedRecordsThatTheSurvivorStillHasStayDeleted(boolean survivorLed) {
+        startWithTopic();
+        SimNode survivor = survivorLed ? leaderOf(RECOVERED) : followerOf(RECOVERED);
+        produce(List.of("deleted", "deleted", "kept"));
+        world.runFor(20_000);
+        survivor.host.kill();
+        pass(5);
+        deleteBelow(2);
+
+        recoverFrom(survivor);
+
+        assertThat(keysFrom(earliest())).containsExactly("kept");
+        assertThat(earliest()).isGreaterThan(LEAST_JUMP);
+        assertThat(fetch(earliest()).logStartOffset()).isEqualTo(earliest());
+        assertThat(fetch(earliest() - 1).errorCode()).isNotZero();
+        assertThat(produce(List.of("new")).logStartOffset()).isEqualTo(earliest());
+        assertThat(keysFrom(earliest())).containsExactly("kept", "new");
+    }
+
+    @Test
+    void recordsThatOnlyTheSurvivorHadAreNotTakenForDeletedOnes() {
+        startWithTopic();
+        SimNode survivor = leaderOf(RECOVERED);
+        produce(1);
+        cutFromPeers(survivor);
+        kafka.producePlainly(SimNode.kafkaAddressOf(survivor.id()), TOPIC, partition, List.of("unanswered"));
+        world.runFor(200_000);
+        survivor.host.kill();
+        network.heal();
+        pass(5);
+        kafka = new SimKafkaClient(cluster, cluster.newHost("other"));
+        produce(3);
+        deleteBelow(4);
+
+        recoverFrom(survivor);
+
+        assertThat(keysFrom(earliest())).containsExactly("unanswered");
+    }
+
+    @Test
+    void anAcknowledgementNamesNoStartThatWasLost() {
+        startWithTopic();
+        SimNode survivor = followerOf(RECOVERED);
+        survivor.host.kill();
+        pass(2);
+        produce(5);
+        deleteBelow(4);
+        assertThat(produce(List.of("lost")).logStartOffset()).isEqualTo(4);
+
+        recoverFrom(survivor);
+
+        assertThat(keysFrom(produce(List.of("new")).logStartOffset())).containsExactly("new");
+    }
+
+    private void startWithTopic() {
+        start(6, 2, 20, 1);
+        topic = world.await(cluster.operator.admin().createPinnedTable(TOPIC, 2));
+        world.await(cluster.operator.admin().setPartitioner(TOPIC, Partitioner.ANY));
+        partition = topic.tables().get(0).foundingShardOf(0) == RECOVERED ? 0 : 1;
+        kafka = new SimKafkaClient(cluster, cluster.newHost("job"));
+    }
+
+    private void deleteBelow(long offset) {
+        world.await(cluster.operator.call(
+                new DeleteRecords(TOPIC, topic.identity(), List.of(new NewStart(partition, offset)))));
+        pass(1);
+    }
+
+    private void recoverFrom(SimNode survivor) {
+        cluster.replicasOf(RECOVERED).stream().filter(node -> node != survivor).forEach(node -> node.host.kill());
+        survivor.restart();
+        pass(5);
+        var step = world.await(cluster.operator.admin().previewRecovery(RECOVERED));
+        cluster.history.expectForcedRecovery().ofShard(RECOVERED, step.stamp(), step.lastStamp());
+        world.await(cluster.operator.admin().recover(step));
+        world.await(cluster.operator.admin().acceptNewGroups());
+        pass(2);
+    }
+
+    private List<String> keysFrom(long offset) {
+        PartitionData fetched = fetch(offset);
+        assertThat(Errors.forCode(fetched.errorCode())).isEqualTo(Errors.NONE);
+        return StreamSupport.stream(FetchResponse.recordsOrFail(fetched).records().spliterator(), false)
+                .filter(record -> record.offset() >= offset)
+                .map(record -> Utils.utf8(record.key()))
+                .toList();
+    }
+
+    private PartitionProduceResponse produce(List<String> keys) {
+        var saved = world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), TOPIC, partition, keys));
+        assertThat(saved.errorCode()).isZero();
+        return saved;
+    }
+
     private void produce(int records) {
         for (int i = 0; i < records; i++) {
-            var saved = world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), TOPIC, partition, List.of("key")));
-            assertThat(saved.errorCode()).isZero();
+            produce(List.of("key"));
         }
     }
 
