@@ -57,6 +57,16 @@ A table of one partition looks at no keys, so any record counts there.
 Trim points are ends of files and cover a table, so a partition's start is kept apart, in the catalog. In a shard's registers it would have had to follow moves.
 It is stored as an offset: a position would hide the new records that take it after a forced recovery. For the same reason, the stamp up to which the table may be trimmed counts only until the next recovery, or growth.
 
+A survivor keeps the end of its log, though it cannot know whether that was committed, and those records get offsets of the new era. So deleted ones came back, which `DeletedLossesTest` showed at its first try.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the deleted position, up to the survivor's end | Not built. A cut-off leader has other records at those positions, which a retry can still have acknowledged. They would be hidden. |
+| The start in the shard's log too | Not built. It is exact, but a survivor that has the records and missed the deletion would bring them back. |
+| **Note the ends of the shard's last eight terms at each deletion** | Chosen. Equal term ids prove the records to be the same (`RenumberedDeletions`). |
+
+A restore of a backup from before the deletion, or a recovery of the catalog that loses it, brings the records back like anything else that it undoes.
+
 The port takes only pinned tables. In a hashed one, changes below a start can lie among kept ones of other shards.
 
 ## Creating a topic when it is named
@@ -67,6 +77,7 @@ It is not among the settings of `braid cluster set`, because that command also e
 ## The log start in an acknowledgement
 
 It was -1, since a lookup did not belong on the write path. Sixteen tests of kafkajs expect a number. Now the first write to a pinned partition asks beside its own commit, and waits 0.2 s at most. Later ones get the last answer, which is renewed every 10 s while writes come.
+After a recovery it named a start among the lost offsets, which no fetch accepts. It is now asked for anew after each recovery, and numbered like the start that consumers get.
 
 ## Wrong guesses
 

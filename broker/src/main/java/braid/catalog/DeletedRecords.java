@@ -1,5 +1,7 @@
 package braid.catalog;
 
+import java.util.stream.Stream;
+import braid.model.LogPoint;
 import braid.model.Stamps;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,14 +17,22 @@ import java.util.concurrent.ConcurrentHashMap;
  *     recovery gives them to other records
  * @param through the stamp up to which the table has no other changes, and may be trimmed
  * @param recoveries how many forced recoveries and restores the cluster had had before that stamp was found
+ * @param logs by which the deleted records can be recognized if a recovery gives them new offsets
  */
-public record DeletedRecords(int table, long[] offsets, long through, int recoveries) {
+public record DeletedRecords(int table, long[] offsets, long through, int recoveries, List<Log> logs) {
+    /** Where the last terms of a shard's log ended at the last deletion before the recovery with an index. */
+    public record Log(int shard, int beforeRecovery, List<LogPoint> termEnds) {
+        boolean replaces(Log earlier) {
+            return shard == earlier.shard && beforeRecovery == earlier.beforeRecovery;
+        }
+    }
+
     /** By table id, once any of its records were deleted. */
     public static final Kind<DeletedRecords> KIND = new Kind<>("deleted-records/", DeletedRecords.class);
 
     public static DeletedRecords of(Catalog catalog, int table) {
         return Objects.requireNonNullElse(
-                catalog.get(KIND, table), new DeletedRecords(table, new long[0], Stamps.NONE, 0));
+                catalog.get(KIND, table), new DeletedRecords(table, new long[0], Stamps.NONE, 0, List.of()));
     }
 
     /** Returns them by table. The map follows the catalog, and any thread may read it. */
@@ -47,7 +57,7 @@ public record DeletedRecords(int table, long[] offsets, long through, int recove
 
     /** Returns these, as they hold for a table that has gained a partition, whose shard's clock may be behind. */
     public DeletedRecords withoutStamp() {
-        return new DeletedRecords(table, offsets, Stamps.NONE, recoveries);
+        return new DeletedRecords(table, offsets, Stamps.NONE, recoveries, logs);
     }
 
     public DeletedRecords and(DeletedRecords later) {
@@ -57,6 +67,10 @@ public record DeletedRecords(int table, long[] offsets, long through, int recove
                 table,
                 highest,
                 recoveries == later.recoveries ? Math.max(through, later.through) : later.through,
-                later.recoveries);
+                later.recoveries,
+                Stream.concat(
+                                logs.stream().filter(log -> later.logs.stream().noneMatch(next -> next.replaces(log))),
+                                later.logs.stream())
+                        .toList());
     }
 }

@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.shard.ShardProtocol.TermEnds;
+import braid.shard.ShardProtocol.ReadTermEnds;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -31,6 +33,10 @@ final class RecoveredSpans {
 
     static void serve(Shards shards, NodeContext context) {
         context.dispatcher().serve(FindRecovered.class, (link, question) -> find(context, question));
+        shards.serve(
+                ReadTermEnds.class,
+                (shard, read) -> shard.close(Stamps.NONE)
+                        .thenApply(closed -> new TermEnds(TermIds.of(shard).lastEnds(read.terms()))));
         shards.serve(
                 ReadEras.class,
                 (shard, read) -> shard.close(Stamps.NONE)

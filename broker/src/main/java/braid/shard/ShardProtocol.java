@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.LogPoint;
 import braid.catalog.Edition;
 import braid.model.Dates;
 import braid.model.PartitionSet;
@@ -221,6 +222,13 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     /** The last stamps before the log's last era, before its first era after the given one, and of the term if the log has that. */
     @Tag(1670)
     public record EraBounds(long beforeLast, long beforeNext, long termEnd) implements Message {}
+
+    /** Asks where each of so many of a log's last terms ends. */
+    @Tag(1890)
+    public record ReadTermEnds(int shard, int terms) implements ToShard<TermEnds> {}
+
+    @Tag(1891)
+    public record TermEnds(List<LogPoint> ends) implements Message {}
 
     @Tag(77)
     public record Epoch(int id) implements Message {}

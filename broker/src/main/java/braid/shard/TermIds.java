@@ -1,5 +1,7 @@
 package braid.shard;
 
+import java.util.ArrayList;
+import braid.model.LogPoint;
 import braid.model.Stamps;
 import braid.raft.Entry;
 import braid.shard.StepFunction.Step;
@@ -43,6 +45,17 @@ public record TermIds(List<Step> terms, long lastStamp) {
                 .mapToLong(this::endOf)
                 .findFirst()
                 .orElse(Stamps.NONE);
+    }
+
+    /** Returns where each of so many of the last terms ends. */
+    public List<LogPoint> lastEnds(int count) {
+        List<LogPoint> ends = new ArrayList<>();
+        long end = lastStamp;
+        for (int at = terms.size() - 1; at >= 0 && ends.size() < count && terms.get(at).after() >= Stamps.NONE; at--) {
+            ends.add(new LogPoint(end, (int) terms.get(at).value()));
+            end = terms.get(at).after();
+        }
+        return ends;
     }
 
     private long endOf(Step term) {

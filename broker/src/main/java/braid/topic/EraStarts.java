@@ -15,6 +15,9 @@ import java.util.function.Supplier;
  * about an offset needs them, also while nothing is written. Only another recovery can change such a count.
  */
 final class EraStarts {
+    /** Stands in a key where others have a shard. */
+    private static final int UNCHANGED = Catalog.SHARD - 1;
+
     private record Key(int feed, long identity, int stream, int lostBy, long stamp, List<Recovery> recoveries) {}
 
     private final Map<Key, Long> counted = new HashMap<>();
@@ -38,6 +41,12 @@ final class EraStarts {
             List<Recovery> recoveries,
             Supplier<CompletableFuture<Long>> count) {
         return get(new Key(feed.id(), feed.identity(), stream, ended.shard(), ended.until(), recoveries), count);
+    }
+
+    /** Does the same for the stamp up to which a stream's log is still as it was before a recovery. */
+    CompletableFuture<Long> unchangedBy(
+            int recovery, Feed feed, int stream, List<Recovery> recoveries, Supplier<CompletableFuture<Long>> find) {
+        return get(new Key(feed.id(), feed.identity(), stream, UNCHANGED, recovery, recoveries), find);
     }
 
     private CompletableFuture<Long> get(Key key, Supplier<CompletableFuture<Long>> count) {

@@ -196,11 +196,14 @@ final class Offsets {
 
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
+        DeletedRecords deletions = DeletedRecords.of(context.catalog(), feed.id());
         CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream()
                         .map(recovery -> keptBy(recovery, recoveries))
                         .toList())
-                .thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps));
-        long deletedBelow = DeletedRecords.of(context.catalog(), feed.id()).offsetIn(stream);
+                .thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0))
+                .thenCompose(plain -> new RenumberedDeletions(counts, eraStarts, recoveries, deletions)
+                        .addTo(plain, bases.recoveries(), this::trimmedThrough));
+        long deletedBelow = deletions.offsetIn(stream);
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> startOfValuesOr(true, () -> lastingEarliest(request.given()));
             case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST -> startOfValuesOr(true, () -> givenEarliest(request));
@@ -214,7 +217,7 @@ final class Offsets {
             case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
             case DELETABLE ->
                 numbering.thenCompose(known -> within((first, last) -> lastBefore(
-                        Numbering.countAt(known.positionsBelow(Math.max(deletedBelow, request.given())), gaps),
+                        Numbering.countAt(known.positionsDeleted(Math.max(deletedBelow, request.given())), gaps),
                         request.position().stamp(),
                         first,
                         last)));
@@ -223,7 +226,7 @@ final class Offsets {
         };
         return found.thenCombine(numbering, (point, known) -> {
             long position = point.changes == Offset.NONE ? Offset.NONE : Numbering.positionAt(point.changes, gaps);
-            long deleted = known.positionsBelow(deletedBelow);
+            long deleted = known.positionsDeleted(deletedBelow);
             boolean isDeleted = deletedBelow > 0
                     && STARTS.contains(request.goal())
                     && position != Offset.NONE
@@ -238,7 +241,8 @@ final class Offsets {
                     isDeleted ? 0 : point.stranded,
                     !isDeleted && point.isTrimmedBySize,
                     request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
-                    gaps);
+                    gaps,
+                    known.deletedBelow());
         });
     }
 

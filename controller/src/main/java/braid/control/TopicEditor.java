@@ -1,5 +1,8 @@
 package braid.control;
 
+import java.util.List;
+import java.util.ArrayList;
+import braid.shard.ShardProtocol.ReadTermEnds;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -42,6 +45,7 @@ import java.util.stream.IntStream;
 final class TopicEditor {
     private static final int PARTITIONS_AT_ONCE = 64;
 
+    private static final int TERMS_NOTED = 8;
     private static final long PATIENCE_MICROS = 2_000_000;
 
     private final NodeContext context;
@@ -141,21 +145,24 @@ final class TopicEditor {
             offsets[start.partition()] = Math.max(offsets[start.partition()], start.offset());
         }
         int recoveries = catalog.recoveries().size();
-        return lowestOf(offsets.length, (partition, unused) -> requireReached(topic, partition, offsets[partition]))
-                .thenCompose(checked -> lowestOf(
+        List<DeletedRecords.Log> logs = new ArrayList<>();
+        return lowestOf(offsets.length, (partition, unused) -> requireReached(topic, partition, offsets))
+                .thenCompose(checked -> readLogs(topic, offsets, recoveries).thenAccept(logs::addAll))
+                .thenCompose(read -> lowestOf(
                         offsets.length,
                         (partition, lowest) -> deletedThrough(topic, partition, offsets[partition], lowest)))
                 .thenCompose(lowest -> editor.edit(draft -> {
                     Feed now = pinnedTable(topic.name(), topic.identity());
+                    if (catalog.recoveries().size() != recoveries) {
+                        throw new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force meanwhile.");
+                    }
                     // A partition that was added meanwhile may have records below that stamp.
                     long through = now.kafkaPartitions() == offsets.length ? lowest : Stamps.NONE;
                     DeletedRecords before = DeletedRecords.of(catalog, now.id());
 
-                    draft.put(
-                            DeletedRecords.KIND,
-                            topic.id(),
-                            before.and(new DeletedRecords(now.id(), offsets, through, recoveries)));
-                    if (before.offsets().length < offsets.length) {
+                    DeletedRecords after = before.and(new DeletedRecords(now.id(), offsets, through, recoveries, logs));
+                    draft.put(DeletedRecords.KIND, topic.id(), after);
+                    if (before.offsets().length < offsets.length || before.logs().size() < after.logs().size()) {
                         Definitions.checkRoom(catalog, draft);
                     }
                 }));
@@ -174,7 +181,21 @@ final class TopicEditor {
         return lowest;
     }
 
-    private CompletableFuture<Long> requireReached(Feed topic, int partition, long offset) {
+    private CompletableFuture<List<DeletedRecords.Log>> readLogs(Feed topic, long[] offsets, int recoveries) {
+        return Futures.all(IntStream.range(0, offsets.length)
+                .filter(partition -> offsets[partition] > 0)
+                .boxed()
+                .flatMap(partition -> topic.partitionsOfKafka(partition, catalog.shardMap().now()).keySet().stream())
+                .distinct()
+                .map(shard -> context.leaders()
+                        .call(new ReadTermEnds(shard, TERMS_NOTED))
+                        .thenApply(terms -> new DeletedRecords.Log(shard, recoveries, terms.ends())))
+                .toList());
+    }
+
+    /** Also raises the offset to where a recovery has moved the last deletion. */
+    private CompletableFuture<Long> requireReached(Feed topic, int partition, long[] offsets) {
+        long offset = offsets[partition];
         return offset == 0
                 ? completedFuture(offset)
                 : find(new FindOffset(topic.id(), partition, Goal.LATEST, offset))
@@ -183,6 +204,7 @@ final class TopicEditor {
                             if (!fault.isEmpty()) {
                                 throw new BraidException(ErrorCode.CURSOR_FOREIGN, fault);
                             }
+                            offsets[partition] = Math.max(offset, end.deletedBelow());
                             return offset;
                         });
     }

@@ -21,8 +21,9 @@ import java.util.List;
  * @param first what the first era adds to a position
  * @param eras the count at which each later era begins
  * @param bases what each of those adds. The recoveries of one command share theirs.
+ * @param deletedBelow if a recovery has given new offsets to records that DeleteRecords had removed, the offset after them, or else 0
  */
-public record Numbering(int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps) {
+public record Numbering(int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow) {
     /** The counts from one up to another, which no change has. */
     public record Gap(long from, long to) {}
 
@@ -30,7 +31,7 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
     private static final long COUNTED_BACK = LEAST_JUMP / 10_000;
 
     public Numbering(int recoveries, long first, List<Long> eras, List<Long> bases) {
-        this(recoveries, first, eras, bases, List.of());
+        this(recoveries, first, eras, bases, List.of(), 0);
     }
 
     /** Returns the position after so many changes, of which the gaps' are lost. */
@@ -52,7 +53,11 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
     }
 
     public static Numbering of(Offset answer) {
-        return new Numbering(answer.recoveries(), answer.first(), answer.eras(), answer.bases(), answer.gaps());
+        return new Numbering(answer.recoveries(), answer.first(), answer.eras(), answer.bases(), answer.gaps(), answer.deletedBelow());
+    }
+
+    public Numbering withDeletedBelow(long offset) {
+        return new Numbering(recoveries, first, eras, bases, gaps, offset);
     }
 
     /** Returns the offset of the change that follows a position. */
@@ -109,6 +114,11 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
             }
         }
         return low;
+    }
+
+    /** Returns how many positions are deleted, given the offset that the catalog has for that. */
+    public long positionsDeleted(long recordedOffset) {
+        return positionsBelow(Math.max(recordedOffset, deletedBelow));
     }
 
     /** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */

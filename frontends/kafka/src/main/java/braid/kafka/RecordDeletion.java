@@ -33,7 +33,7 @@ final class RecordDeletion {
 
     /** Returns the offset below which records are deleted. If a forced recovery has given that one up, it is where the gap begins. */
     static long startOf(Broker broker, Feed feed, int partition, Numbering numbering) {
-        return numbering.offsetAt(numbering.positionsBelow(broker.context.deletedBelow(feed, partition)));
+        return numbering.offsetAt(numbering.positionsDeleted(broker.context.deletedBelow(feed, partition)));
     }
 
     /** Throws if the record at an offset has been deleted. Its file may not have been trimmed yet. */

@@ -32,7 +32,7 @@ final class TimeSearch {
 
     private TimeSearch(Offset start, long deletedBelow, Goal goal, long millis) {
         this.goal = goal;
-        this.deletedBelow = deletedBelow;
+        this.deletedBelow = Math.max(deletedBelow, start.deletedBelow());
         this.numbering = Numbering.of(start);
         this.position = start.changes();
         this.millis = millis;

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -19,9 +21,10 @@ final class WrittenStarts {
     private static final long REFRESH_MICROS = 10_000_000;
     private static final long PATIENCE_MICROS = 200_000;
 
-    private record Key(long identity, int partition) {}
+    /** A recovery may have given up the start that was known before it. */
+    private record Key(long identity, int partition, int recoveries) {}
 
-    private record Known(CompletableFuture<Long> offset, long askedAtMicros) {}
+    private record Known(CompletableFuture<Optional<Offset>> first, long askedAtMicros) {}
 
     private final Broker broker;
 
@@ -34,25 +37,29 @@ final class WrittenStarts {
 
     /** Never fails. */
     CompletableFuture<Long> of(Feed table, int partition) {
-        Key key = new Key(table.identity(), partition);
+        Key key = new Key(table.identity(), partition, broker.context.recoveries());
         Known last = known.get(key);
         long now = broker.loop.nowMicros();
         if (last == null || now - last.askedAtMicros >= REFRESH_MICROS) {
-            CompletableFuture<Long> found = broker.own
-                    .offset(table, partition, Goal.TRIMMED, 0)
-                    .thenApply(first -> Numbering.of(first).offsetAfter(first.changes()));
+            CompletableFuture<Optional<Offset>> found =
+                    broker.own.offset(table, partition, Goal.TRIMMED, 0).thenApply(Optional::of);
             last = new Known(
-                    last != null ? last.offset : Futures.within(broker.loop, PATIENCE_MICROS, found, UNKNOWN), now);
+                    last != null ? last.first : Futures.within(broker.loop, PATIENCE_MICROS, found, Optional.empty()), now);
             known.remove(key);
             known.put(key, last);
             Futures.whenDone(
                     broker.loop,
                     found,
-                    offset -> known.replace(key, new Known(completedFuture(offset), now)),
+                    first -> known.replace(key, new Known(completedFuture(first), now)),
                     later -> {});
         }
+        return last.first.thenApply(first -> first.map(found -> offsetOf(found, table, partition)).orElse(UNKNOWN));
+    }
+
+    private long offsetOf(Offset first, Feed table, int partition) {
+        Numbering numbering = Numbering.of(first);
         long deleted = broker.context.deletedBelow(table, partition);
-        return last.offset.thenApply(offset -> offset == UNKNOWN ? UNKNOWN : Math.max(offset, deleted));
+        return numbering.offsetAfter(deleted == 0 ? first.changes() : Math.max(first.changes(), numbering.positionsDeleted(deleted)));
     }
 
     void sweep() {

@@ -91,12 +91,20 @@ final class DeletedLossesTest extends Story {
     void recordsThatOnlyTheSurvivorHadAreNotTakenForDeletedOnes() {
         startWithTopic();
         SimNode survivor = leaderOf(RECOVERED);
-        produce(1);
-        cutFromPeers(survivor);
-        kafka.producePlainly(SimNode.kafkaAddressOf(survivor.id()), TOPIC, partition, List.of("unanswered"));
-        world.runFor(200_000);
+        String address = SimNode.kafkaAddressOf(survivor.id());
+        world.await(kafka.producePlainly(address, TOPIC, partition, List.of("deleted")));
+        var log = SimCluster.shardOn(survivor, RECOVERED);
+        long before = log.lastLoggedChange();
+        kafka.producePlainly(address, TOPIC, partition, List.of("unanswered"));
+        network.intercept((from, to, envelope, wire) -> {
+            if (!from.equals(survivor.name()) || log.lastLoggedChange() == before) {
+                wire.accept(envelope, 0);
+            }
+        });
+        await(() -> log.lastLoggedChange() > before);
+        world.runFor(50_000);
         survivor.host.kill();
-        network.heal();
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
         pass(5);
         kafka = new SimKafkaClient(cluster, cluster.newHost("other"));
         produce(3);
@@ -124,8 +132,7 @@ final class DeletedLossesTest extends Story {
 
     private void startWithTopic() {
         start(6, 2, 20, 1);
-        topic = world.await(cluster.operator.admin().createPinnedTable(TOPIC, 2));
-        world.await(cluster.operator.admin().setPartitioner(TOPIC, Partitioner.ANY));
+        topic = world.await(cluster.operator.admin().createPinnedTable(TOPIC, 2, Partitioner.ANY));
         partition = topic.tables().get(0).foundingShardOf(0) == RECOVERED ? 0 : 1;
         kafka = new SimKafkaClient(cluster, cluster.newHost("job"));
     }
