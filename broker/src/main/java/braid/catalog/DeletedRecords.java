@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import java.util.stream.Stream;
 import braid.model.LogPoint;
 import braid.model.Stamps;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * What Kafka's DeleteRecords has removed from a pinned table's topic.

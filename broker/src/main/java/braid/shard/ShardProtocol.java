@@ -1,8 +1,8 @@
 package braid.shard;
 
-import braid.model.LogPoint;
 import braid.catalog.Edition;
 import braid.model.Dates;
+import braid.model.LogPoint;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;

@@ -1,17 +1,14 @@
 package braid.simulation;
 
-import braid.model.Partitioner;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.utils.Utils;
-import java.util.stream.StreamSupport;
-import org.junit.jupiter.api.Test;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import braid.protocol.TopicAdminProtocol.NewStart;
 import java.util.List;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -21,9 +18,12 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
