@@ -23,7 +23,8 @@ import java.util.List;
  * @param bases what each of those adds. The recoveries of one command share theirs.
  * @param deletedBelow if a recovery has given new offsets to records that DeleteRecords had removed, the offset after them, or else 0
  */
-public record Numbering(int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow) {
+public record Numbering(
+        int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow) {
     /** The counts from one up to another, which no change has. */
     public record Gap(long from, long to) {}
 
@@ -53,7 +54,13 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
     }
 
     public static Numbering of(Offset answer) {
-        return new Numbering(answer.recoveries(), answer.first(), answer.eras(), answer.bases(), answer.gaps(), answer.deletedBelow());
+        return new Numbering(
+                answer.recoveries(),
+                answer.first(),
+                answer.eras(),
+                answer.bases(),
+                answer.gaps(),
+                answer.deletedBelow());
     }
 
     public Numbering withDeletedBelow(long offset) {

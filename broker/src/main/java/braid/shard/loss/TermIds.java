@@ -53,7 +53,9 @@ public record TermIds(List<Step> terms, long lastStamp) {
     public List<LogPoint> lastEnds(int count) {
         List<LogPoint> ends = new ArrayList<>();
         long end = lastStamp;
-        for (int at = terms.size() - 1; at >= 0 && ends.size() < count && terms.get(at).after() >= Stamps.NONE; at--) {
+        for (int at = terms.size() - 1;
+                at >= 0 && ends.size() < count && terms.get(at).after() >= Stamps.NONE;
+                at--) {
             ends.add(new LogPoint(end, (int) terms.get(at).value()));
             end = terms.get(at).after();
         }

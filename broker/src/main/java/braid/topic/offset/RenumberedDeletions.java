@@ -38,20 +38,27 @@ record RenumberedDeletions(StreamCounts counts, EraStarts known, List<Recovery> 
     }
 
     /** Returns how many changes the stream still has as it had them before a recovery, or 0 if those are all trimmed. */
-    private CompletableFuture<Long> keptUnchangedBy(Recovery recovery, Supplier<CompletableFuture<Long>> trimmedThrough) {
+    private CompletableFuture<Long> keptUnchangedBy(
+            Recovery recovery, Supplier<CompletableFuture<Long>> trimmedThrough) {
         int index = Math.max(0, indexOf(recovery));
         return known.unchangedBy(index, counts.feed(), counts.stream(), recoveries, () -> unchangedThrough(index))
                 .thenCompose(stamp -> trimmedThrough
                         .get()
                         .thenCompose(start -> stamp <= start
                                 ? completedFuture(0L)
-                                : known.get(counts.feed(), counts.stream(), stamp, recoveries, () -> counts.through(stamp))));
+                                : known.get(
+                                        counts.feed(),
+                                        counts.stream(),
+                                        stamp,
+                                        recoveries,
+                                        () -> counts.through(stamp))));
     }
 
     /** An era's recovery has other stamps than the catalog's, but the same shard and jump. */
     private int indexOf(Recovery ofEra) {
         return IntStream.range(0, recoveries.size())
-                .filter(at -> recoveries.get(at).shard() == ofEra.shard() && recoveries.get(at).shift() == ofEra.shift())
+                .filter(at -> recoveries.get(at).shard() == ofEra.shard()
+                        && recoveries.get(at).shift() == ofEra.shift())
                 .findFirst()
                 .orElse(-1);
     }

@@ -162,7 +162,8 @@ final class TopicEditor {
 
                     DeletedRecords after = before.and(new DeletedRecords(now.id(), offsets, through, recoveries, logs));
                     draft.put(DeletedRecords.KIND, topic.id(), after);
-                    if (before.offsets().length < offsets.length || before.logs().size() < after.logs().size()) {
+                    if (before.offsets().length < offsets.length
+                            || before.logs().size() < after.logs().size()) {
                         Definitions.checkRoom(catalog, draft);
                     }
                 }));
@@ -185,7 +186,8 @@ final class TopicEditor {
         return Futures.all(IntStream.range(0, offsets.length)
                 .filter(partition -> offsets[partition] > 0)
                 .boxed()
-                .flatMap(partition -> topic.partitionsOfKafka(partition, catalog.shardMap().now()).keySet().stream())
+                .flatMap(partition ->
+                        topic.partitionsOfKafka(partition, catalog.shardMap().now()).keySet().stream())
                 .distinct()
                 .map(shard -> context.leaders()
                         .call(new ReadTermEnds(shard, TERMS_NOTED))

@@ -157,7 +157,8 @@ final class DeletedLossesTest extends Story {
     private List<String> keysFrom(long offset) {
         PartitionData fetched = fetch(offset);
         assertThat(Errors.forCode(fetched.errorCode())).isEqualTo(Errors.NONE);
-        return StreamSupport.stream(FetchResponse.recordsOrFail(fetched).records().spliterator(), false)
+        return StreamSupport.stream(
+                        FetchResponse.recordsOrFail(fetched).records().spliterator(), false)
                 .filter(record -> record.offset() >= offset)
                 .map(record -> Utils.utf8(record.key()))
                 .toList();

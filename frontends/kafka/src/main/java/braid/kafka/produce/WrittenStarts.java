@@ -45,7 +45,8 @@ public final class WrittenStarts {
             CompletableFuture<Optional<Offset>> found =
                     broker.own.offset(table, partition, Goal.TRIMMED, 0).thenApply(Optional::of);
             last = new Known(
-                    last != null ? last.first : Futures.within(broker.loop, PATIENCE_MICROS, found, Optional.empty()), now);
+                    last != null ? last.first : Futures.within(broker.loop, PATIENCE_MICROS, found, Optional.empty()),
+                    now);
             known.remove(key);
             known.put(key, last);
             Futures.whenDone(
@@ -54,13 +55,15 @@ public final class WrittenStarts {
                     first -> known.replace(key, new Known(completedFuture(first), now)),
                     later -> {});
         }
-        return last.first.thenApply(first -> first.map(found -> offsetOf(found, table, partition)).orElse(UNKNOWN));
+        return last.first.thenApply(
+                first -> first.map(found -> offsetOf(found, table, partition)).orElse(UNKNOWN));
     }
 
     private long offsetOf(Offset first, Feed table, int partition) {
         Numbering numbering = Numbering.of(first);
         long deleted = broker.context.deletedBelow(table, partition);
-        return numbering.offsetAfter(deleted == 0 ? first.changes() : Math.max(first.changes(), numbering.positionsDeleted(deleted)));
+        return numbering.offsetAfter(
+                deleted == 0 ? first.changes() : Math.max(first.changes(), numbering.positionsDeleted(deleted)));
     }
 
     public void sweep() {
