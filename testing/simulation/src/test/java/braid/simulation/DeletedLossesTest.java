@@ -95,7 +95,7 @@ final class DeletedLossesTest extends Story {
         world.await(kafka.producePlainly(address, TOPIC, partition, List.of("deleted")));
         var log = SimCluster.shardOn(survivor, RECOVERED);
         long before = log.lastLoggedChange();
-        kafka.producePlainly(address, TOPIC, partition, List.of("unanswered"));
+        var unused = kafka.producePlainly(address, TOPIC, partition, List.of("unanswered"));
         network.intercept((from, to, envelope, wire) -> {
             if (!from.equals(survivor.name()) || log.lastLoggedChange() == before) {
                 wire.accept(envelope, 0);
