@@ -7,6 +7,7 @@ import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import braid.protocol.TopicAdminProtocol.NewStart;
+import braid.simulation.SimCluster;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
