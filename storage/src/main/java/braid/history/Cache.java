@@ -13,6 +13,7 @@ final class Cache<K, V> {
     private final LinkedHashMap<K, Slot<V>> slots = new LinkedHashMap<>(16, 0.75f, true);
     private final LongSupplier capacityBytes;
     private long bytes;
+    private long bytesOfKeys;
     private long lookUps;
 
     Cache(LongSupplier capacityBytes) {
@@ -30,14 +31,21 @@ final class Cache<K, V> {
         return slot.value;
     }
 
-    synchronized void put(K key, V value, long valueBytes) {
+    void put(K key, V value, long valueBytes) {
+        put(key, 0, value, valueBytes);
+    }
+
+    /** Takes a key that may be large. Keys outlast their values, so together they get as many bytes again. */
+    synchronized void put(K key, long keyBytes, V value, long valueBytes) {
         remove(key);
-        slots.put(key, new Slot<>(value, valueBytes, lookUps));
+        slots.put(key, new Slot<>(keyBytes, value, valueBytes, lookUps));
         bytes += valueBytes;
+        bytesOfKeys += keyBytes;
         for (Iterator<Slot<V>> oldestFirst = slots.values().iterator(); oldestFirst.hasNext(); ) {
             Slot<V> oldest = oldestFirst.next();
-            if (lookUps - oldest.lastLookUp >= PATIENCE) {
+            if (lookUps - oldest.lastLookUp >= PATIENCE || bytesOfKeys > capacityBytes.getAsLong()) {
                 oldestFirst.remove();
+                bytesOfKeys -= oldest.keyBytes;
             } else if (bytes <= capacityBytes.getAsLong()) {
                 break;
             }
@@ -51,6 +59,7 @@ final class Cache<K, V> {
         Slot<V> slot = slots.remove(key);
         if (slot != null) {
             bytes -= slot.bytes;
+            bytesOfKeys -= slot.keyBytes;
         }
     }
 
@@ -60,13 +69,16 @@ final class Cache<K, V> {
     }
 
     private static final class Slot<V> {
+        final long keyBytes;
+
         @Nullable
         V value;
 
         long bytes;
         long lastLookUp;
 
-        Slot(V value, long bytes, long lastLookUp) {
+        Slot(long keyBytes, V value, long bytes, long lastLookUp) {
+            this.keyBytes = keyBytes;
             this.value = value;
             this.bytes = bytes;
             this.lastLookUp = lastLookUp;

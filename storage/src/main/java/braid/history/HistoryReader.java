@@ -223,7 +223,7 @@ final class HistoryReader {
                     file -> window.read(file, partitions, at, historyView.trims(), visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
             ahead = ReadAhead.of(selection, at, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
-            readAheads.put(key, ahead, ahead.bytes());
+            readAheads.put(key, bytesOf(partitions), ahead, ahead.bytes());
             if (ahead.through() < end) {
                 collector.endAt(ahead.through()); // It has expanded enough for one turn.
             }
@@ -293,11 +293,15 @@ final class HistoryReader {
         if (route == null) {
             Summary summary = summary(historyView, key.file);
             route = new Route(summary.withoutPartitions(), summary.windowsOf(partitions, visits));
-            routes.put(key, route, route.windows.bytes());
+            routes.put(key, bytesOf(partitions), route, route.windows.bytes());
         }
         historyView.checkChain(route.windows, stamp);
         RemovedException.check(route.windows.removed(), partitions, historyView.trims(), start);
         return route;
+    }
+
+    private static long bytesOf(PartitionSet partitions) {
+        return (long) Long.BYTES * partitions.bounds().length;
     }
 
     private Summary summary(HistoryView historyView, FileKey key) {

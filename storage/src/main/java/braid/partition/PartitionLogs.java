@@ -54,12 +54,7 @@ public final class PartitionLogs {
         return piece;
     }
 
-    /** Returns the rising partition ids within tables at which some registered reader's share begins or ends. */
-    public long[] watchedBounds() {
-        return watchers.bounds();
-    }
-
-    /** Returns the same, or none if there may be more than so many. */
+    /** Returns the rising partition ids within tables at which some registered reader's share begins or ends, or none if there may be too many. */
     public long[] watchedBounds(int most) {
         return watchers.mostBounds() > most ? new long[0] : watchers.bounds();
     }

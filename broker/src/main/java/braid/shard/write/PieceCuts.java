@@ -19,6 +19,9 @@ public final class PieceCuts {
     /** Each is kept on two nodes and sent with every change, so a follower with more tells none. */
     private static final int MOST_TOLD = 16_384;
 
+    /** With more, nearly every run would be a piece by itself, and the bounds of a node's shards would take tens of megabytes. */
+    private static final int MOST_OWN = 65_536;
+
     private final Replica replica;
     private final PartitionLogs logs;
     private final Peers peers;
@@ -39,13 +42,14 @@ public final class PieceCuts {
     /** Returns the rising partition ids that no piece should span. */
     long[] all() {
         if (++entriesSinceUnion > all.length / BOUNDS_AN_ENTRY) {
-            if (wasTold || !Arrays.equals(own, logs.watchedBounds())) {
+            long[] watched = logs.watchedBounds(MOST_OWN);
+            if (wasTold || !Arrays.equals(own, watched)) {
                 byFollower.keySet().retainAll(replica.members().all());
-                all = byFollower.values().stream().reduce(logs.watchedBounds(), PieceCuts::union);
+                all = byFollower.values().stream().reduce(watched, PieceCuts::union);
                 wasTold = false;
                 entriesSinceUnion = 0;
             }
-            own = logs.watchedBounds();
+            own = watched;
         }
         return all;
     }

@@ -32,17 +32,23 @@ final class Decompressor {
     private static final int ZSTD_WINDOW_AT = 5;
     private static final int ZSTD_WINDOW_OF_8_MIB = 13 << 3;
 
-    private final byte[] buffer;
+    private final int maxBytes;
     private final BufferSupplier lz4Buffers = BufferSupplier.create(); // LZ4 has four sizes of block, up to 4 MiB.
     private final SnappyDecompressor snappy = new SnappyDecompressor();
     private ZstdDecompressor zstd = new ZstdDecompressor();
 
+    /** Empty until the first compressed batch, since it is a thirtieth of the least heap. */
+    private byte[] buffer = {};
+
     Decompressor(int maxBytes) {
-        buffer = new byte[maxBytes];
+        this.maxBytes = maxBytes;
     }
 
     /** Returns bytes that last until the next call, or nothing if they do not fit. Throws {@link MalformedException}. */
     Optional<Bytes> decompress(CompressionType codec, Bytes in) {
+        if (codec != CompressionType.NONE && buffer.length == 0) {
+            buffer = new byte[maxBytes];
+        }
         try {
             return switch (codec) {
                 case NONE -> Optional.of(in);

@@ -64,7 +64,7 @@ class ServingFollowersTest extends Story {
         save(200, i -> "key" + i);
         awaitCaughtUp(crowd);
 
-        assertThat(logs.watchedBounds()).isEmpty();
+        assertThat(logs.watchedBounds(Integer.MAX_VALUE)).isEmpty();
         assertThat(world.await(logs.read(PartitionSet.ALL, before, logs.lastStamp(), 1 << 20))
                         .pieces())
                 .hasSizeGreaterThanOrEqualTo(4)
