@@ -49,6 +49,7 @@ public final class Peers {
 
     private long sweptBeforeLastAt = Long.MIN_VALUE;
     private long lastJamAt = Long.MIN_VALUE / 2;
+    private long jams;
 
     private static final class Peer {
         @Nullable
@@ -150,6 +151,10 @@ public final class Peers {
         return links.wrongDoubts();
     }
 
+    public long jams() {
+        return jams;
+    }
+
     /** Returns the nodes in use that have been lost, and have not answered since. */
     List<Integer> lost() {
         return nodesWhere(Peer::isLost);
@@ -183,6 +188,7 @@ public final class Peers {
     private void leave(Link jammed) {
         for (int node : nodesWhere(peer -> peer.link == jammed)) {
             LOG.warn("The link to node {} has jammed", node);
+            jams++;
             links.closeAllWith(node);
             lastJamAt = loop.nowMicros();
             Peer peer = requireNonNull(peers.get(node));

@@ -70,7 +70,7 @@ public final class LeaderHandover {
         Holding holding = catalog.holding(shard);
         desertIfSlow(replica);
         for (FollowerView follower : replica.followers()) {
-            if (!follower.trusted() && replica.members().isVoter(follower.node())) {
+            if ((!follower.trusted() || follower.behind()) && replica.members().isVoter(follower.node())) {
                 copyingUntil.put(follower.node(), context.loop().nowMicros() + COPYING_MICROS);
             }
         }

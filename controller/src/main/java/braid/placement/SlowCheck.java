@@ -77,6 +77,7 @@ public final class SlowCheck {
         shards.serve(MarkSlow.class, (shard, mark) -> editor.edit(draft -> record(draft, mark)));
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
+        context.counters().add("jams_total", context.peers()::jams);
         context.peers().onJam(this::markIfJammed);
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }

@@ -29,6 +29,11 @@ public interface Connection {
         return 0;
     }
 
+    /** Returns how much has been handed to the network, or 0 if messages stay in this process. */
+    default long bytesSent() {
+        return 0;
+    }
+
     /** Says that nothing more that arrives is wanted, so that none of it need be decoded or kept. */
     default void ignoreInput() {}
 

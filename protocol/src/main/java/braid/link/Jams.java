@@ -7,6 +7,8 @@ import java.util.function.Consumer;
  *
  * <p>Going elsewhere is worth one try, for a link whose trouble has come out of a calm. Queues that form later in that spell are a fault's
  * backlog, or follow the work wherever it goes, and moving would only add to them. A spell ends after 3 s without trouble.
+ *
+ * <p>A way that has narrowed moves no more than before. A node that moves more has filled its links itself, as when a replica catches up.
  */
 final class Jams {
     /** Time for such a link to find out that it has jammed. */
@@ -26,9 +28,14 @@ final class Jams {
         sweepsInSpell = Math.min(sweepsInSpell + 1, START_SWEEPS);
         sweepsSinceTrouble = Math.min(sweepsSinceTrouble + 1, CALM_SWEEPS);
         if (lateMicros > 2 * AnswerTimeout.SWEEP_MICROS) {
-            onTrouble();
-            sweepsInSpell = START_SWEEPS; // A process that has stalled has made its queues itself.
+            onOwnQueues();
         }
+    }
+
+    /** Ends the spell's try, since the process has made its queues itself, by a stall or a surge. */
+    void onOwnQueues() {
+        onTrouble();
+        sweepsInSpell = START_SWEEPS;
     }
 
     void onTrouble() {

@@ -47,6 +47,7 @@ public final class Link {
     private record Call(long number, CompletableFuture<Message> reply, long deadline, boolean endsInDoubt) {}
 
     final Connection.Listener listener = new Events();
+    final Traffic traffic = new Traffic();
     private final Links links;
     private final String name;
     private final boolean dialled;
@@ -72,6 +73,7 @@ public final class Link {
     private int requestsOpen;
     private boolean heard;
     private long bytesRead;
+    private long bytesSent;
     private long recentBytes;
     private boolean receivesBulk;
 
@@ -266,7 +268,13 @@ public final class Link {
         heard = false;
         receivesBulk = read - bytesRead >= BULK_BYTES;
         recentBytes += read - bytesRead - recentBytes / 32;
+        long written = connection.bytesSent();
+        long moved = Math.max(0, read - bytesRead) + written - bytesSent;
+        traffic.startSweep();
+        traffic.add(moved);
+        links.traffic.add(moved);
         bytesRead = read;
+        bytesSent = written;
         if (closed == null) {
             liveness.sweep(anyInput);
         }

@@ -34,6 +34,7 @@ public final class Links {
     Supplier<@Nullable Message> preface = () -> null;
     final AnswerTimeout patience = new AnswerTimeout();
     final Jams jams = new Jams();
+    final Traffic traffic = new Traffic();
     private final Network network;
     private Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
@@ -190,6 +191,7 @@ public final class Links {
         long now = loop.nowMicros();
         patience.onSweep(now - sweptAt);
         jams.onSweep(patience.lateMicros());
+        traffic.startSweep();
         sweptAt = now;
         List<Link> all = List.copyOf(open);
         all.forEach(Link::sweep);

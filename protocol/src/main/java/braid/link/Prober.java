@@ -194,12 +194,20 @@ final class Prober implements Liveness {
         if (!(sendsLoad || wasFull || link.receivesLoad() || links.jams.hasJustActed())) {
             return; // Nothing shows that a queue could have formed.
         }
+        if (mayJam && !links.jams.hasJustActed() && isSurging()) {
+            links.jams.onOwnQueues();
+        }
         boolean acts = mayJam && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
         mayJam = false;
         if (acts) {
             links.checkAll();
             links.jams.act(link);
         }
+    }
+
+    /** A client's surge may be the copies that it sends round the narrow place. */
+    private boolean isSurging() {
+        return (link.traffic.isSurging() || links.traffic.isSurging()) && links.hello().node() != LinkProtocol.CLIENT;
     }
 
     private void noteSending() {

@@ -199,6 +199,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public long bytesSent() {
+            return requireNonNull(connection).bytesSent();
+        }
+
+        @Override
         public void ignoreInput() {
             requireNonNull(connection).ignoreInput();
         }

@@ -59,6 +59,11 @@ final class SlowConnection implements Connection {
     }
 
     @Override
+    public long bytesSent() {
+        return connection.bytesSent();
+    }
+
+    @Override
     public void ignoreInput() {
         connection.ignoreInput();
     }

@@ -74,6 +74,11 @@ final class BridgedConnection implements Connection {
     }
 
     @Override
+    public long bytesSent() {
+        return socket.bytesSent();
+    }
+
+    @Override
     public void ignoreInput() {
         thread.there.post(socket::ignoreInput);
     }

@@ -48,6 +48,7 @@ final class ConnectionOutput {
     private int unweighed;
     private boolean blocked;
     private int writesOpen;
+    private volatile long bytesWritten;
 
     ConnectionOutput(NettyConnection connection, Frames.Encoder encoder, LentBuffer buffer, MemoryBudget.Share unsent) {
         this.connection = connection;
@@ -81,6 +82,11 @@ final class ConnectionOutput {
             copyMessages();
         }
         return !blocked;
+    }
+
+    /** Returns how much the socket has taken. Safe on any thread. */
+    long bytesWritten() {
+        return bytesWritten;
     }
 
     /** Returns whether the socket has taken all that has been copied. */
@@ -216,6 +222,8 @@ final class ConnectionOutput {
     }
 
     private void onWritten(int bytes) {
+        long written = bytesWritten + bytes; // Only the socket's thread writes it.
+        bytesWritten = written;
         backlogBytes -= bytes;
         if (blocked && backlogBytes + uncopiedBytes <= LOW_WATER_BYTES) {
             blocked = false;

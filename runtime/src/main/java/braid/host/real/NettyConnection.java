@@ -153,6 +153,11 @@ final class NettyConnection implements Connection, FlushQueue.Socket {
         return bytesRead;
     }
 
+    @Override
+    public long bytesSent() {
+        return output.bytesWritten();
+    }
+
     /** Returns about how much memory the message takes that the listener is being given. */
     long messageBytes() {
         return input.messageBytes();

@@ -87,6 +87,11 @@ final class SimConnection implements Connection {
     }
 
     @Override
+    public long bytesSent() {
+        return deliveredBytes + unreadBytes;
+    }
+
+    @Override
     public void close() {
         listener = null;
         hangUp("closed by the other side");

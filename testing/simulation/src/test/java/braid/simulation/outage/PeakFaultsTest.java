@@ -2,6 +2,7 @@ package braid.simulation.outage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.simulation.SimNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,22 @@ final class PeakFaultsTest extends PeakStory {
         assertThat(stopwatch.longestWaitIn(Duration.ofMillis(2_500))).isLessThan(Duration.ofMillis(millis));
         heal();
         assertThat(stopwatch.longestWaitIn(Duration.ofMillis(1_500))).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void theQueuesOfAZoneThatCatchesUpAreNotTakenForJams() {
+        startAtPeak();
+        SimNode leader = nodeWith(Role.LEADER);
+        begin(Fault.ZONE_CUT_OFF, nodeWith(Role.FOLLOWER));
+        pass(12);
+        long jams = sum(node -> node.counter("jams_total"));
+
+        heal();
+        network.hinder(leader.name(), 0, 15_000_000);
+
+        assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(4))).isLessThan(Duration.ofMillis(500));
+        assertThat(sum(node -> node.counter("jams_total"))).isEqualTo(jams);
+        assertThat(sum(node -> node.counter("slow_spells_total"))).isZero();
     }
 
     @Test
