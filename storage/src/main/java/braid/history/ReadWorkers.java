@@ -12,12 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * The workers that read history for all a node's shards: one for each core, of which any serves any shard. They get only as
+ * The workers that read history for all a node's shards: one for each three cores, of which any serves any shard. They get only as
  * many jobs as there is room for, since what they have read piles up while the loop is busy.
  */
 final class ReadWorkers {
     private static final int FEWEST = 2;
     private static final int MOST = 16;
+
+    /** They start all at once, and before any pace. With more, live work would wait for cores, and catching up is no faster. */
+    private static final int CORES_A_WORKER = 3;
 
     /** A worker expands a whole window, and keeps the arrays for that. */
     private static final int WORKER_BYTES = 8 << 20;
@@ -38,7 +41,7 @@ final class ReadWorkers {
         this.host = host;
         this.reader = reader;
         long fitting = HeapShare.HISTORY_READS.ampleOf(host) / WORKER_BYTES;
-        this.size = (int) Math.max(FEWEST, Math.min(Math.min(MOST, fitting), host.cores()));
+        this.size = (int) Math.max(FEWEST, Math.min(Math.min(MOST, fitting), host.cores() / CORES_A_WORKER));
     }
 
     int size() {

@@ -16,6 +16,12 @@ import java.util.function.LongSupplier;
 public final class HistoryRate {
     private static final long PERIOD_MICROS = 100_000;
 
+    /** A period in which live readers wait too long ends after this, so that they need not bear the rest of it. */
+    private static final long HURT_PERIOD_MICROS = 20_000;
+
+    /** Beside live readers a catch-up begins so many times slower. All its streams start at once, in code that is often cold. */
+    private static final int CAUTION = 4;
+
     /** Beside that of the writes, the rate stays within this factor of the one that it starts at. */
     private static final int RANGE = 8;
 
@@ -55,8 +61,8 @@ public final class HistoryRate {
 
     /** Notes how long after its tick began an entry that readers wait for was applied. */
     public void onLiveWait(long micros) {
-        endPeriodIfDue();
         longestWait = Math.max(longestWait, micros);
+        endPeriodIfDue();
     }
 
     /** Counts bytes of history, and returns the time that they take. */
@@ -68,13 +74,13 @@ public final class HistoryRate {
 
     private void endPeriodIfDue() {
         long elapsed = loop.nowMicros() - periodStart;
-        if (elapsed < PERIOD_MICROS) {
+        if (elapsed < (bytesRead > 0 && areLiveReadersHurt() ? HURT_PERIOD_MICROS : PERIOD_MICROS)) {
             return;
         }
         double used = bytesRead * 1e6 / elapsed;
         double lowest = (double) startRate / RANGE + writeRate.getAsLong();
         if (bytesRead == 0) {
-            rate += (startRate - rate) / SMOOTHING;
+            rate = longestWait == NO_WAIT ? startRate : (rate + (double) startRate / CAUTION) / 2;
             learnTheDeviation();
             learnWhatIsHealthy();
         } else if (areLiveReadersHurt()) {

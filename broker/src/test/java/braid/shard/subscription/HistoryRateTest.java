@@ -61,6 +61,21 @@ class HistoryRateTest {
         assertThat(catchUp(reading -> wait[0] += 10_000)).isGreaterThan(writeRate);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_600_000_000L})
+    void besideLiveReadersItStartsSlowlyAndGivesWayAtOnce(long skew) {
+        beHealthy(skew);
+        long atFirst = rate.microsFor(START);
+        assertThat(atFirst).isGreaterThan(3_000_000);
+
+        for (int step = 0; step < 2; step++) {
+            world.runFor(STEP_MICROS);
+            rate.onLiveWait(skew + 30_000);
+        }
+
+        assertThat(rate.microsFor(START)).isGreaterThan(atFirst * 5 / 4);
+    }
+
     private void beHealthy(long skew) {
         for (int step = 0; step < 500; step++) {
             rate.onLiveWait(skew + 12_000);
