@@ -13,7 +13,7 @@ public final class Compaction {
     private Compaction() {}
 
     /** Call it once the journal has been replayed. Blocks. */
-    public static void start(NodeContext context, Shards shards) throws IOException {
+    public static ErasedValueFiles start(NodeContext context, Shards shards) throws IOException {
         ValueFolder folder = new ValueFolder(context.loop(), shards.storage());
         ValueCopier copier = new ValueCopier(context, shards, folder);
         ValueReconciler reconciler = new ValueReconciler(context, shards, folder, copier);
@@ -35,6 +35,7 @@ public final class Compaction {
                         () -> listedIn(shards).stream()
                                 .mapToLong(ValueFile::bytes)
                                 .sum());
+        return new ErasedValueFiles(shards, folder, copier);
     }
 
     /** Returns the files that the registers of a node's replicas list. */

@@ -59,7 +59,7 @@ final class Compactor {
     private static final int REWRITES_OF_A_LANE = 4;
 
     /** All that can make work for a table that had none. */
-    private record Trigger(long term, long openStart, TableStamps trims, long drops, long period) {}
+    private record Trigger(long term, long openStart, TableStamps trims, long drops, long erasuresAsOf, long period) {}
 
     private record Job(TableValues values, Lane lane) {}
 
@@ -185,6 +185,7 @@ final class Compactor {
                 history.openStart(),
                 history.trims(),
                 drops,
+                shard.erased().asOf(),
                 shard.span().hasEnded() && TableValues.remainIn(shard)
                         ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS
                         : 0);
@@ -237,8 +238,10 @@ final class Compactor {
         } else if (lane == Lane.SECOND_MERGE) {
             return List.of();
         }
+        long erasedAt = values.shard().erased().lastNotedIn(values.table());
         return !nextErasureAt.containsKey(values)
-                        && MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog()))
+                        && (files.stream().anyMatch(file -> file.name().claim() < erasedAt)
+                        || MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog())))
                 ? files
                 : MergePolicy.bySize(files);
     }

@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -222,7 +223,7 @@ final class Rewriter {
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
         Rewrite.Target target = new Rewrite.Target(
-                folder.disk(), claim.name, claim.values.points(), isOldest, claim.values.horizon(context.catalog()));
+                folder.disk(), claim.name, claim.values.points(), isOldest, claim.values.horizon(context.catalog()), claim.values.shard().erased());
         CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
@@ -251,8 +252,9 @@ final class Rewriter {
         ValueImport file = new ValueImport(folder.disk(), claim.name);
         CompletableFuture<Legacy> fetched = handover.fetch(claim.values, pieces -> {
             claim.requireHeld();
+            ErasedKeys erased = claim.values.shard().erased();
             return worker.submit(() -> {
-                file.add(pieces);
+                file.add(erased.applyTo(pieces, Stamps.NONE));
                 return true;
             });
         });

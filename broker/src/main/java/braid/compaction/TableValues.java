@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -348,6 +349,17 @@ public record TableValues(Shard shard, int table) {
     /** Returns the stamp that names the file which a lane may still list, or 0. */
     long claimOf(Lane lane) {
         return versionOf(nameOf(lane));
+    }
+
+    /** Returns whether a file that is listed or being made was begun before a stamp. Only one that was begun after an erasure surely lacks its values. */
+    boolean hasFileBegunBefore(long stamp) {
+        return files().stream().anyMatch(file -> file.name().claim() < stamp)
+                || Arrays.stream(Lane.values()).mapToLong(this::claimOf).anyMatch(claim -> claim != Stamps.NONE && claim < stamp);
+    }
+
+    /** Returns whether the files need an erasure's note no more. */
+    public boolean arePast(ErasedKeys.Noted erasure, Catalog catalog) {
+        return !hasFileBegunBefore(erasure.stamp()) && (!areKept(catalog) || reach(erasure.key().through()));
     }
 
     /** Returns whether a file is sure not to be listed, now or later. */

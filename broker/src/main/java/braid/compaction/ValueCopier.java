@@ -91,6 +91,10 @@ final class ValueCopier {
         return copy;
     }
 
+    List<ValueFile.Name> underWay() {
+        return List.copyOf(underWay.keySet());
+    }
+
     /** Returns this node's sound pages from an offset on. If there are none, it notes the damage. */
     CompletableFuture<Bytes> readHere(ValueFile file, long offset) {
         boolean wasSound = folder.hasSound(file.name());

@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.ErasedKeys;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.SnapshotRows;
@@ -84,7 +85,8 @@ final class ValueReader {
 
     CompletableFuture<SnapshotRows> read(Shard shard, SnapshotScan.Query query) {
         int maxBytes = context.config().tuning().pageBytes();
-        return scan(shard, query.endPartition(), scan -> scan.read(query, maxBytes))
+        ErasedKeys erased = shard.erased();
+        return scan(shard, query.endPartition(), scan -> scan.read(query, maxBytes, erased))
                 .thenCompose(found -> {
                     found.pieces().forEach(piece -> rowsRead += piece.changes());
                     return shards.paceHistory(found.pieces())

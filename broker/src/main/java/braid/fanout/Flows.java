@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import java.util.function.Predicate;
 import braid.catalog.Keeping;
 import braid.host.HeapShare;
 import braid.host.Loop;
@@ -175,6 +176,17 @@ final class Flows {
     void endAll(BraidException reason) {
         subscribers().forEach(subscriber -> subscriber.end(reason));
         unattended().forEach(Flow::close);
+    }
+
+    /** Their subscribers get new flows. */
+    void closeWhere(Predicate<Flow> isStale) {
+        for (Flow flow : all.stream().filter(isStale).toList()) {
+            if (flow.hasSubscribers()) {
+                flow.subscribers().forEach(Subscriber::fallOff);
+            } else {
+                flow.close();
+            }
+        }
     }
 
     boolean hasTooManyUnattended() {

@@ -92,6 +92,16 @@ public final class Subscriptions {
         ReaderRelocation.start(context, this::readers);
     }
 
+    /** Gives up the pages that may have a table's changes up to a stamp. Their readers go on with new ones. */
+    public void readAnew(int table, long throughStamp) {
+        flows.closeWhere(flow -> {
+            Feed feed = context.catalog().feed(flow.topic.view().feed());
+            return (flow.topic.isSnapshot() || flow.ring.start().completeStamp() < throughStamp)
+                    && feed != null
+                    && feed.tables().stream().anyMatch(each -> each.id() == table);
+        });
+    }
+
     private void onDeliver(Link link, Deliver deliver) {
         for (int i = 0; i < deliver.ids().length; i++) {
             Page page = deliver.pages().get(i);

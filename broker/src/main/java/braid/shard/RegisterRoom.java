@@ -28,6 +28,7 @@ public final class RegisterRoom {
         WRITER_STATES(16, "named writers' states. Drop some that are not needed"),
         /** Above what the limit on names comes to. */
         WRITERS(4, "records about named writers"),
+        ERASURES(4, "erasures. Each is kept until retention has passed it"),
         /** The catalog, or in other shards fences and small notes. */
         CLUSTER(8, "records about feeds and nodes. Drop feeds that are not needed");
 
@@ -44,6 +45,8 @@ public final class RegisterRoom {
                 return GROUPS;
             } else if (key.startsWith("intake/") || key.startsWith("pinned/") || key.startsWith("offsets/")) {
                 return PRODUCERS;
+            } else if (key.startsWith(ErasedKeyNotes.PREFIX)) {
+                return ERASURES;
             } else if (key.startsWith(WriterMarks.PREFIX)) {
                 return key.startsWith(WriterMarks.CHECKPOINTS) ? WRITER_STATES : WRITERS;
             }

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.ErasedKeys;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -106,6 +107,7 @@ public final class Shard implements StateMachine {
         this.sampler = new WriteSampler(context);
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
+        followErasures();
         this.room = new ReplicaRoom(shards, logs);
         this.tenure = new LeaderStopwatch(context.loop(), replica);
         this.proposer = new Proposer(this, shards.leading);
@@ -131,6 +133,11 @@ public final class Shard implements StateMachine {
     /** Returns the registers as of the last applied entry. */
     public Registers registers() {
         return registers;
+    }
+
+    /** Returns the erasures as of the last applied entry. */
+    public ErasedKeys erased() {
+        return logs.history().eraser().erased();
     }
 
     public ShardSpan span() {
@@ -374,7 +381,7 @@ public final class Shard implements StateMachine {
     }
 
     /** Returns the stamp of the last entry that a saved checkpoint has taken the place of. */
-    long checkpointedStamp() {
+    public long checkpointedStamp() {
         return checkpointedStamp;
     }
 
@@ -529,6 +536,7 @@ public final class Shard implements StateMachine {
         generation++;
         watches.refuseAll();
         logs.restore(load(checkpoint));
+        followErasures();
         shards.tell(observer -> observer.onRestored(this));
     }
 
@@ -624,11 +632,21 @@ public final class Shard implements StateMachine {
     private void applyPuts(List<Registers.Put> puts) {
         List<Registers.Register> changed = registers.apply(closedStamp, puts);
         span.onRegisters(changed);
+        for (Registers.Register register : changed) {
+            if (register.key().startsWith(ErasedKeyNotes.PREFIX)) {
+                followErasures();
+                break;
+            }
+        }
         if (changed.size() == 1 && changed.get(0).key().equals(DateNote.KEY)) {
             inheritDates();
         }
         watches.onRegistersChanged();
         shards.tell(observer -> observer.onRegisters(this, changed));
+    }
+
+    private void followErasures() {
+        logs.history().eraser().follow(ErasedKeyNotes.in(registers, closedStamp));
     }
 
     private void inheritDates() {

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.concurrent.CompletableFuture;
 import braid.catalog.RetentionRules;
 import braid.link.Futures;
 import braid.peer.NodeContext;
@@ -12,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Tells the intakes of trims that can come before the cluster's retention, since their journals have the values that they forwarded. */
-final class TrimNotices {
+public final class TrimNotices {
     private static final long ROUND_MICROS = 1_000_000;
 
     private final NodeContext context;
@@ -39,6 +40,13 @@ final class TrimNotices {
         });
     }
 
+    /** Completes once no intake has a part that a shard has saved by now, but in its journal. */
+    public static CompletableFuture<?> tellIntakes(NodeContext context, Shard shard) {
+        return Futures.all(ColdStart.intakesOf(shard).stream()
+                .map(intake -> context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
+                .toList());
+    }
+
     private void tellIfDue(Shard shard) {
         long trimmed = shard.logs().history().trims().highest();
         if (!shard.replica().isLeader() || trimmed <= told.getOrDefault(shard.id(), 0L) || !telling.add(shard.id())) {
@@ -46,10 +54,7 @@ final class TrimNotices {
         }
         Futures.whenDone(
                 context.loop(),
-                Futures.all(ColdStart.intakesOf(shard).stream()
-                        .map(intake ->
-                                context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
-                        .toList()),
+                tellIntakes(context, shard),
                 all -> {
                     told.put(shard.id(), trimmed);
                     telling.remove(shard.id());

@@ -1,5 +1,10 @@
 package braid.client;
 
+import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.ReadErasure;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.PlanErasure;
+import braid.wire.Bytes;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -268,6 +273,27 @@ public final class Admin {
     public CompletableFuture<Void> dropTable(TableDrop previewed) {
         return once(ticket -> new DropTable(ticket, previewed.table(), previewed.identity()))
                 .thenAccept(done -> {});
+    }
+
+    /**
+     * Makes each change that a key has had so far a delete without headers, for good. It keeps later writes, and saves no change
+     * itself. The values leave the disks afterwards, which {@link #erasureOf} shows.
+     */
+    public CompletableFuture<ErasureStatus> erase(String table, Bytes key) {
+        return erase(table, key, client.deadlineMicros());
+    }
+
+    /** Says how far a key's last erasure has come. */
+    public CompletableFuture<ErasureStatus> erasureOf(String table, Bytes key) {
+        return client.call(new ReadErasure(table, key));
+    }
+
+    private CompletableFuture<ErasureStatus> erase(String table, Bytes key, long deadline) {
+        return client.call(new PlanErasure(table, key))
+                .thenCompose(plan -> callIfWanted(new Erase(table, key, plan)))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FENCED) && !client.hasPassed(deadline)
+                        ? erase(table, key, deadline)
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** Gives a table or feed the Kafka topic that it would have had if it had been made {@link #unaligned}. */

@@ -196,6 +196,7 @@ final class Reporter {
         findings.addAll(TenantDoctor.examine(seen));
         findings.addAll(ProducerDoctor.examine(seen));
         findings.addAll(CompactionDoctor.examine(seen));
+        findings.addAll(ErasureDoctor.examine(context.catalog(), context.clock().millis()));
         findings.addAll(TopicDoctor.examine(context.catalog().feeds()));
         // Groups that nobody runs grow ever graver, and would bury the one that a team is waiting for.
         findings.sort(Comparator.<Finding, Boolean>comparing(finding -> finding.severity() == Severity.NOTE)

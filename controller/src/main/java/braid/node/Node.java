@@ -1,5 +1,8 @@
 package braid.node;
 
+import braid.erasure.ReadBuffers;
+import braid.erasure.Erasing;
+import braid.compaction.ErasedValueFiles;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -66,6 +69,7 @@ public final class Node {
     private final SourceRuns sources;
     private final IsolationCheck reach;
     private final Deliveries deliveries;
+    private final ReadBuffers readBuffers;
 
     private Node(Host host, NodeConfig config, @Nullable Security security, Versions spoken) throws IOException {
         ClusterVersion version = new ClusterVersion(host, spoken);
@@ -117,15 +121,15 @@ public final class Node {
         proxy.start();
         deliveries = new Deliveries(context);
         TopicService.start(context, shards, proxy, reach, deliveries);
-        new Subscriptions(
+        Subscriptions subscriptions = new Subscriptions(
                         context,
                         outgoingSubscriptions,
                         incomingSubscriptions,
-                        new Mergers(context, incomingSubscriptions))
-                .start();
+                        new Mergers(context, incomingSubscriptions));
+        subscriptions.start();
         RelayAssigner.start(context, router);
         upkeep.start(shards);
-        Compaction.start(context, shards);
+        ErasedValueFiles erasedValues = Compaction.start(context, shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);
@@ -133,6 +137,7 @@ public final class Node {
         version.follow(catalog, shards, links, context.counters());
         new Upgrader(catalog, peers, control.editor(), control.surveyor(), version).start(dispatcher);
         new LogUpgrader(loop, shards, control.editor(), version).start();
+        readBuffers = Erasing.start(context, shards, control.editor(), erasedValues, subscriptions);
         access.manageWith(control.editor());
         new SourceEditor(context, control.editor()).start();
         sources = new SourceRuns(context);
@@ -199,6 +204,10 @@ public final class Node {
 
     public Deliveries deliveries() {
         return deliveries;
+    }
+
+    public ReadBuffers readBuffers() {
+        return readBuffers;
     }
 
     public Shards shards() {

@@ -179,6 +179,17 @@ public final class ChangeFormat {
         }
     }
 
+    /** Writes the change, which has a key, as an erasure leaves it: a delete with only its timestamp and its chosen partition. */
+    public void writeErased(ByteWriter out) {
+        write(out, flags & (TIMESTAMP | PARTITION), key(), null, Bytes.EMPTY);
+        if (hasTimestamp()) {
+            writeNumber(out, timestamp);
+        }
+        if (namesPartition()) {
+            writeNumber(out, chosenPartition);
+        }
+    }
+
     /** Returns the whole change. */
     public Bytes encoded() {
         return new Bytes(array, start, end - start);

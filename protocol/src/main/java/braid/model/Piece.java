@@ -127,6 +127,13 @@ public record Piece(
                     body);
         }
 
+        /** Makes a piece that is not compressed, of changes that have the timestamps of another's. */
+        Piece buildInPlaceOf(Piece other, Bytes body) {
+            highestTimestamp = other.highestTimestamp;
+            timestamped = other.allTimestamped ? changes : 0;
+            return build(body);
+        }
+
         /** Makes a piece of the same changes as another. */
         public Piece buildFrom(Piece other) {
             return new Piece(

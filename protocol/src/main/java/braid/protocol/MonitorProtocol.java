@@ -199,6 +199,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         TABLE_DROPPED,
         SNAPSHOT_INCOMPLETE,
         COMPACTION_STALLED,
-        HEAP_TOO_SMALL
+        HEAP_TOO_SMALL,
+        ERASURE_OVERDUE
     }
 }

@@ -242,6 +242,14 @@ public final class Journal {
         releaseOnceLeft(header.number());
     }
 
+    /** Does the same, also for the kept segments, and returns what says whether that is done. The journal must not be full. */
+    public BooleanSupplier purgeAll() {
+        long segment = header.number();
+        int lastKept = kept.evictAll();
+        purge();
+        return () -> live.firstKey() > segment && !spares.isErasing() && !kept.hasAnyThrough(lastKept);
+    }
+
     /** Returns whether the disk lacks room, so that new writes should be refused. Appending is still allowed. */
     public boolean isFull() {
         return writeRefused || spares.isFull();

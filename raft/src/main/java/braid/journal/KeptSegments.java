@@ -43,6 +43,9 @@ public final class KeptSegments {
     private long leastBytesPerSecond = Long.MAX_VALUE;
     private long retiredBytes;
     private int lastId;
+    private int lastTaken;
+    private int evictedThrough;
+    private int deleting;
     private @Nullable SegmentFile ready;
     private boolean preparing;
     private boolean worthwhile;
@@ -68,6 +71,7 @@ public final class KeptSegments {
                 lastId = Math.max(lastId, file.keptId());
             }
         }
+        lastTaken = lastId;
         survey(List.copyOf(retiredSizes.keySet()));
     }
 
@@ -117,8 +121,24 @@ public final class KeptSegments {
         unwanted.values().forEach(size -> retiredBytes -= size);
         unwanted.clear();
         if (!ids.isEmpty()) {
-            run(() -> delete(ids), done -> {});
+            deleting++;
+            run(() -> delete(ids), done -> deleting--);
         }
+    }
+
+    /** Returns the id up to which segments are to go as soon as they can, since they may have erased values. */
+    public int evictedThrough() {
+        return evictedThrough;
+    }
+
+    /** Asks that all segments go that have been written to, and returns the last one's id, or 0. */
+    int evictAll() {
+        evictedThrough = lastTaken;
+        return evictedThrough;
+    }
+
+    boolean hasAnyThrough(int id) {
+        return inUse.first() <= id || retiredSizes.floorKey(id) != null || deleting > 0;
     }
 
     long segmentBytes() {
@@ -153,6 +173,7 @@ public final class KeptSegments {
         }
         SegmentFile file = ready;
         ready = null;
+        lastTaken = file == null ? lastTaken : file.keptId();
         if (!preparing) {
             preparing = true;
             // Not below the segment's number, so that ids go on rising after all kept segments have been deleted.

@@ -38,6 +38,7 @@ final class Spares {
     private boolean trimScheduled;
     private int wanted;
     private boolean preparing;
+    private boolean erasesInHand;
     private boolean retryScheduled;
     private boolean full;
 
@@ -90,6 +91,10 @@ final class Spares {
         replenish();
     }
 
+    boolean isErasing() {
+        return !toErase.isEmpty() || (preparing && erasesInHand);
+    }
+
     /** Returns the size of the files that are ready, or soon will be without new room. */
     long bytes() {
         return (long) (ready.size() + returned.size() + (inHand == null ? 0 : 1)) * segmentBytes;
@@ -109,6 +114,7 @@ final class Spares {
 
         boolean erase = toErase.remove(used);
         inHand = used;
+        erasesInHand = erase;
         Futures.whenDone(host.loop(), worker.submit(() -> prepare(used, erase)), this::onPrepared, host.loop()::fail);
     }
 

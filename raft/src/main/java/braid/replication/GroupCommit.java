@@ -1,5 +1,6 @@
 package braid.replication;
 
+import java.util.function.BooleanSupplier;
 import braid.host.Loop;
 import braid.journal.Journal;
 import braid.journal.KeptSegments;
@@ -91,6 +92,11 @@ final class GroupCommit {
     void purge() {
         changedSincePurge = false;
         journal.purge();
+    }
+
+    BooleanSupplier purgeAll() {
+        changedSincePurge = false;
+        return journal.purgeAll();
     }
 
     KeptSegments keptSegments() {

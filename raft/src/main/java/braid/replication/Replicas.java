@@ -332,6 +332,17 @@ public final class Replicas {
         commits.purge();
     }
 
+    /** Does the same for the kept segments and the spare checkpoints too, and returns what says whether all that is done. The disk must have room. */
+    public BooleanSupplier purgeJournalWhole() {
+        BooleanSupplier isPurged = commits.purgeAll();
+        return () -> isPurged.getAsBoolean() && !spareCheckpoints.isWriting();
+    }
+
+    /** Frees the entries before the checkpoints that no follower needs, so that a new replica cannot be sent them. */
+    public void forgetCheckpointedEntries() {
+        all.forEach(replica -> replica.raft().keepSpareAtMost(0));
+    }
+
     /** Returns how long the slowest sync since the last call took, or has taken so far. */
     public long takeSlowestSyncMicros() {
         return commits.takeSlowestSyncMicros();

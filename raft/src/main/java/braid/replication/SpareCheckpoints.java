@@ -67,6 +67,10 @@ final class SpareCheckpoints {
         }
     }
 
+    boolean isWriting() {
+        return writing;
+    }
+
     private void onWritten(boolean exists) {
         writing = false;
         mayExist = exists;

@@ -123,7 +123,10 @@ public final class Copies {
     /** Writes a part that another replica has {@link #read}, and checks that it is the one expected. */
     public CompletableFuture<Void> write(Outline outline, int part, Bytes bytes) {
         inventory.onWriting(outline.start());
-        return onWriter(() -> writer.receive(outline, part, bytes)).thenAccept(sound -> {
+        history.eraser().onCopying(outline.start());
+        return onWriter(() -> writer.receive(outline, part, bytes))
+                .whenComplete((sound, error) -> history.eraser().onCopying(outline.start()))
+                .thenAccept(sound -> {
             if (!sound) {
                 throw new BraidException(
                         ErrorCode.UNAVAILABLE, "A part of shard " + shard + "'s history arrived damaged.");

@@ -1,5 +1,8 @@
 package braid.history;
 
+import java.util.stream.IntStream;
+import braid.readiness.Visits;
+import braid.model.ErasedKeys;
 import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.PartitionSet;
@@ -14,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * Gets the changes of trimmed tables out of the ended files that other tables still need. It copies the other blocks as they are
+ * Gets the changes of trimmed tables, or erased values, out of the ended files that are still needed. It copies the other blocks as they are
  * into a new file with the same windows, which then takes the old one's name. Each replica does so in its own time.
  */
 public final class FileRewriter {
@@ -33,6 +36,7 @@ public final class FileRewriter {
     private final NavigableMap<Long, Long> rewrittenAtMillis = new TreeMap<>();
 
     private CompletableFuture<?> replacing = CompletableFuture.completedFuture(null);
+    private long draftedStart;
     private boolean busy;
 
     FileRewriter(Archive archive, int shard, History history, Inventory inventory, HistoryWriter writer) {
@@ -58,9 +62,10 @@ public final class FileRewriter {
                 .findFirst()
                 .ifPresent(due -> {
                     busy = true;
+                    draftedStart = due.file.start();
                     Futures.whenDone(
                             archive.loop(),
-                            rewrite(due.file, trims),
+                            rewrite(due.file, PartitionSet.ofTables(trims.only(table -> trims.of(table) >= due.file.end()).tables()), ErasedKeys.NONE),
                             replaced -> {
                                 busy = false;
                                 if (replaced) {
@@ -69,6 +74,26 @@ public final class FileRewriter {
                             },
                             damaged -> busy = false);
                 });
+    }
+
+    /** Returns whether there may be a draft of a file that starts before a stamp. */
+    boolean isDraftingBefore(long stamp) {
+        return busy && draftedStart < stamp;
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
+    /** Rewrites a file if it has an erased value, and returns whether it then has none. The rewriter must not be busy. */
+    CompletableFuture<Boolean> erase(StoredFile file, ErasedKeys erased) {
+        busy = true;
+        draftedStart = file.start();
+        return history.guarded(view -> isRetained(file)
+                        ? archive.rewriter().submit(() -> holds(file, erased))
+                        : CompletableFuture.completedFuture(true))
+                .thenCompose(holds -> holds ? rewrite(file, PartitionSet.NONE, erased) : CompletableFuture.completedFuture(true))
+                .whenComplete((isErased, error) -> busy = false);
     }
 
     /** Is not done while a file may have changed without the loop knowing. */
@@ -103,13 +128,11 @@ public final class FileRewriter {
     }
 
     /** Returns whether the file was replaced. */
-    private CompletableFuture<Boolean> rewrite(StoredFile file, TableStamps trims) {
-        PartitionSet leaving = PartitionSet.ofTables(
-                trims.only(table -> trims.of(table) >= file.end()).tables());
+    private CompletableFuture<Boolean> rewrite(StoredFile file, PartitionSet leaving, ErasedKeys erased) {
         return history.guarded(view -> !isRetained(file)
                 ? CompletableFuture.completedFuture(false)
                 : archive.rewriter()
-                        .submit(() -> draft(file, leaving))
+                        .submit(() -> draft(file, leaving, erased))
                         .thenCompose(summary -> summary.isPresent()
                                         && isRetained(file)
                                         && view.edition()
@@ -140,8 +163,16 @@ public final class FileRewriter {
         return replaced;
     }
 
+    private boolean holds(StoredFile file, ErasedKeys erased) {
+        Summary summary = read(file, HistoryFile::summary);
+        long windows = summary.windowsOf(erased.partitions(), new Visits());
+        return IntStream.range(0, summary.ends().length)
+                .filter(index -> (windows >>> index & 1) != 0 && summary.after(index) < erased.through())
+                .anyMatch(index -> read(file, old -> old.window(summary.offsets()[index], summary.after(index)).holds(old, erased)));
+    }
+
     /** Writes and syncs the new file, and returns its summary, or nothing if there is no room. Runs on a worker. */
-    private Optional<Summary> draft(StoredFile file, PartitionSet leaving) throws IOException {
+    private Optional<Summary> draft(StoredFile file, PartitionSet leaving, ErasedKeys erased) throws IOException {
         Disk disk = archive.disk();
         deleteDraft();
         try (Disk.File draft = disk.create(draftName)) {
@@ -158,7 +189,7 @@ public final class FileRewriter {
                         read(
                                 file,
                                 old -> old.window(before.offsets()[index], before.after(index))
-                                        .readWithout(old, leaving)));
+                                        .readWithout(old, leaving, erased)));
             }
             HistoryFile.Contents contents = HistoryFile.useUnder(
                     draftName, disk, shard, file.start(), written -> written.contents(before.ends().length));

@@ -40,6 +40,7 @@ public final class History {
     private final Borrowing borrowing;
     private final TableSizes sizes;
     private final FileRewriter rewriter;
+    private final HistoryEraser eraser;
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
@@ -66,6 +67,7 @@ public final class History {
         this.borrowing = new Borrowing(archive, shard, this, inventory, sealer, writer);
         this.sizes = new TableSizes(archive, shard, this, inventory);
         this.rewriter = new FileRewriter(archive, shard, this, inventory, writer);
+        this.eraser = new HistoryEraser(archive, shard, this, inventory, writer);
         Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
         Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
         CompletableFuture<Void> checked = guarded(view -> archive.writer(shard)
@@ -154,6 +156,7 @@ public final class History {
     }
 
     public void onCheckpointed(Manifest manifest) {
+        eraser.onCheckpointed(manifest);
         checkpointedTrims = checkpointedTrims.max(manifest.trims());
         checkpointedThrough = Math.max(checkpointedThrough, manifest.through());
         inventory.deleteTrimmed(manifest.trimmedThrough(), manifest.openStart());
@@ -267,6 +270,10 @@ public final class History {
         return rewriter;
     }
 
+    public HistoryEraser eraser() {
+        return eraser;
+    }
+
     public Copies copies() {
         return copies;
     }
@@ -303,6 +310,7 @@ public final class History {
         foreseenTrim = 0;
         checkpointedThrough = 0;
         checkpointedTrims = TableStamps.NONE;
+        eraser.onRestored();
         sizes.forgetAll();
         onMoved();
         sealer.abandon();

@@ -1,5 +1,7 @@
 package braid.history;
 
+import java.util.Objects;
+import braid.model.ErasedKeys;
 import braid.history.WindowDirectory.Block;
 import braid.journal.RecordAddress;
 import braid.model.PartitionSet;
@@ -66,17 +68,35 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
 
     /** Returns the window as it is stored, with no holes, having checked all of it. */
     Bytes readWhole(HistoryFile file) throws IOException {
-        return readWhole(file, false, PartitionSet.NONE);
+        return readWhole(file, false, PartitionSet.NONE, ErasedKeys.NONE);
     }
 
     /** Does the same for another replica, to which this one's journal means nothing. */
     Bytes readForCopy(HistoryFile file) throws IOException {
-        return readWhole(file, directory.loans().last() > 0, PartitionSet.NONE);
+        return readWhole(file, directory.loans().last() > 0, PartitionSet.NONE, ErasedKeys.NONE);
     }
 
-    /** Returns the window without some tables, and with no holes. Their blocks are not read. */
-    Bytes readWithout(HistoryFile file, PartitionSet tables) throws IOException {
-        return readWhole(file, true, tables);
+    /** Returns the window without some tables, whose blocks are not read, without erased values, and with no holes. */
+    Bytes readWithout(HistoryFile file, PartitionSet tables, ErasedKeys erased) throws IOException {
+        return readWhole(file, true, tables, erased);
+    }
+
+    /** Returns whether it still has an erased value. It reads only what may have one. */
+    boolean holds(HistoryFile file, ErasedKeys erased) throws IOException {
+        long at = blocksOffset;
+        for (Block block : directory.blocks()) {
+            if (LoadedBlock.mayHold(block, erased)) {
+                Bytes stored = readBlock(file, block, at);
+                List<StoredPiece> pieces = piecesIn(block, stored, at).stream()
+                        .filter(piece -> erased.mayCoverSomeOf(piece.head()))
+                        .toList();
+                if (new LoadedBlock(block, stored, pieces, Bodies.load(file, pieces)).without(erased, directory.after()) != null) {
+                    return true;
+                }
+            }
+            at += block.totalBytes();
+        }
+        return false;
     }
 
     /** Returns what fills the holes whose bodies are in one kept segment, to be written at the window's offset. */
@@ -103,7 +123,7 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
         return filling;
     }
 
-    private Bytes readWhole(HistoryFile file, boolean dropAddresses, PartitionSet leftOut) throws IOException {
+    private Bytes readWhole(HistoryFile file, boolean dropAddresses, PartitionSet leftOut, ErasedKeys erased) throws IOException {
         List<PartitionSet> removed = new ArrayList<>(List.of(directory.removed()));
         List<Bytes> parts = new ArrayList<>();
         List<Block> blocks = new ArrayList<>();
@@ -115,16 +135,17 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
                 continue;
             }
             Bytes stored = readBlock(file, block, at);
-            List<StoredPiece> pieces =
-                    block.codec() == null ? StoredPiece.decode(stored, at + block.storedBytes()) : List.of();
+            List<StoredPiece> pieces = piecesIn(block, stored, at);
             if (dropAddresses && block.codec() == null) {
                 ByteWriter list = new ByteWriter(stored.length());
                 pieces.forEach(piece -> piece.atHome().writeTo(list));
                 stored = list.view();
             }
-            blocks.add(block.withChecksum(stored.checksum()));
-            parts.add(stored);
-            parts.addAll(Bodies.load(file, pieces));
+            LoadedBlock whole = new LoadedBlock(block.withChecksum(stored.checksum()), stored, pieces, Bodies.load(file, pieces));
+            LoadedBlock kept = Objects.requireNonNullElse(whole.without(erased, directory.after()), whole);
+            blocks.add(kept.block());
+            parts.add(kept.stored());
+            parts.addAll(kept.bodies());
             at += block.totalBytes();
         }
         WindowDirectory without = new WindowDirectory(
@@ -136,6 +157,10 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
                 PartitionSet.union(removed));
         parts.add(0, dropAddresses ? ChecksummedFrames.of(without.encode()) : file.read(offset, blocksOffset - offset));
         return Bytes.join(parts);
+    }
+
+    private static List<StoredPiece> piecesIn(Block block, Bytes stored, long at) {
+        return block.codec() == null ? StoredPiece.decode(stored, at + block.storedBytes()) : List.of();
     }
 
     private static Bytes readBlock(HistoryFile file, Block block, long at) throws IOException {

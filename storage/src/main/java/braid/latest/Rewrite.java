@@ -1,5 +1,6 @@
 package braid.latest;
 
+import braid.model.ErasedKeys;
 import braid.host.Disk;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -20,6 +21,7 @@ public final class Rewrite {
     private final SnapshotPoints points;
     private final boolean isOldest;
     private final Horizon horizon;
+    private final ErasedKeys erased;
     private final ValueFileWriter writer;
     private final List<Position> expired = new ArrayList<>();
 
@@ -28,9 +30,9 @@ public final class Rewrite {
      *
      * @param isOldest whether no file of the table comes before it, so that a delete has nothing to hide there
      */
-    public record Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest, Horizon horizon) {
+    public record Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest, Horizon horizon, ErasedKeys erased) {
         public Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest) {
-            this(disk, name, points, isOldest, Horizon.OF_SNAPSHOTS);
+            this(disk, name, points, isOldest, Horizon.OF_SNAPSHOTS, ErasedKeys.NONE);
         }
     }
 
@@ -39,6 +41,7 @@ public final class Rewrite {
         this.points = target.points;
         this.isOldest = target.isOldest;
         this.horizon = target.horizon;
+        this.erased = target.erased;
         this.writer = new ValueFileWriter(target.disk, target.name);
     }
 
@@ -55,7 +58,7 @@ public final class Rewrite {
     /** Does some of the work, and returns whether any is left. */
     public boolean step() throws IOException {
         for (long bytes = 0; rows.hasRow() && bytes < BYTES_A_STEP; rows.next()) {
-            Rows row = rows.row();
+            Rows row = ErasedRow.orElse(rows.row(), erased);
             long until = rows.until();
             if (isOldest && row.stamp <= horizon.valuesThrough()) {
                 onExpired(row);

@@ -1,5 +1,6 @@
 package braid.latest;
 
+import braid.model.ErasedKeys;
 import braid.host.Disk;
 import braid.model.Piece;
 import braid.model.Position;
@@ -70,7 +71,7 @@ public final class SnapshotScan {
     }
 
     /** Reads about so many bytes of changes, or throws {@link DamagedValuesException}. */
-    public Found read(Query query, int maxBytes) {
+    public Found read(Query query, int maxBytes, ErasedKeys erased) {
         if (query.files.isEmpty()) {
             return new Found(List.of(), null);
         }
@@ -86,7 +87,7 @@ public final class SnapshotScan {
         boolean isPastTheLog = false;
         body.clear();
         for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
-            Rows row = rows.row();
+            Rows row = ErasedRow.orElse(rows.row(), erased);
             isPastTheLog = query.isOfLog && row.stamp > point && row.partition + 1 == query.endPartition;
             if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) {
                 break;

@@ -1,5 +1,6 @@
 package braid.partition;
 
+import braid.model.Stamps;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -84,11 +85,14 @@ public final class PartitionLogs {
             return completedFuture(new Slice(List.of(), through));
         }
         if (!live.covers(partitions, after)) {
-            return history.read(partitions, after, through, maxBytes).thenApply(PartitionLogs::slice);
+            // A rewrite or a copy may come in the midst of the read.
+            long cleanThrough = history.eraser().cleanThrough();
+            return history.read(partitions, after, through, maxBytes)
+                    .thenApply(found -> slice(found, Math.min(cleanThrough, history.eraser().cleanThrough())));
         }
         RunCollector collector = new RunCollector(through, maxBytes);
         live.read(partitions, after, collector);
-        return completedFuture(slice(collector));
+        return completedFuture(slice(collector, Stamps.NONE));
     }
 
     /** Does the same, but leaves out what each table has had up to its stamp among some starts. */
@@ -289,7 +293,7 @@ public final class PartitionLogs {
         history.delete();
     }
 
-    private static Slice slice(RunCollector collector) {
-        return new Slice(collector.pieces(), collector.through());
+    private Slice slice(RunCollector collector, long cleanThrough) {
+        return new Slice(history.eraser().erased().applyTo(collector.pieces(), cleanThrough), collector.through());
     }
 }

@@ -1,5 +1,10 @@
 package braid.http;
 
+import braid.json.ErasureView;
+import braid.wire.Bytes;
+import braid.protocol.Arguments;
+import java.util.Optional;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -44,6 +49,7 @@ final class AdminRoutes {
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
         routes.add(POST, "/v1/tables/{table}/set", AdminRoutes::setTable);
         routes.add(POST, "/v1/tables/{table}/drop", AdminRoutes::dropTable);
+        routes.add(POST, "/v1/tables/{table}/erase", AdminRoutes::erase);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
@@ -116,6 +122,22 @@ final class AdminRoutes {
     private static void dropTable(Exchange exchange) throws IOException {
         exchange.reply(
                 OK, TableDropView.run(admin(exchange), exchange.name(), new Body(exchange, "force").flag("force")));
+    }
+
+    /** The key is in the body, so that no log of requests keeps it. */
+    private static void erase(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "key", "key_base64", "force");
+        Optional<String> text = body.optionalText("key");
+        Optional<String> base64 = body.optionalText("key_base64");
+        Arguments.require(text.isPresent() != base64.isPresent(), "Give either \"key\" or \"key_base64\".");
+        Arguments.require(text.map(UTF_8.newEncoder()::canEncode).orElse(true), "The key has half of a surrogate pair.");
+        Bytes key = text.map(Bytes::utf8).orElseGet(() -> ErasureView.keyOfBase64(base64.orElseThrow()));
+        boolean force = body.flag("force");
+        String table = exchange.name();
+        Admin admin = admin(exchange);
+        exchange.reply(
+                OK,
+                (force ? admin.erase(table, key) : admin.erasureOf(table, key)).thenApply(status -> ErasureView.of(table, force, status)));
     }
 
     private static RetentionChoice retention(Body body) {

@@ -45,6 +45,7 @@ final class Partition {
     private @Nullable Offset foundEnd;
     private long foundAt;
     private long end;
+    private long erasures;
     private long readThrough = Stamps.NONE;
     private @Nullable CompletableFuture<Void> nextRecords;
 
@@ -54,6 +55,7 @@ final class Partition {
         this.stream = claim.stream();
         this.numbering = claim.numbering();
         this.logStart = new LogStart(this, claim.end() == 0);
+        this.erasures = cache.broker.context.erasuresOf(feed);
     }
 
     /** Returns the highest end that this node has heard of. Everything below it is committed. */
@@ -271,6 +273,12 @@ final class Partition {
 
     /** Returns whether anything is left. */
     boolean sweep() {
+        long known = erasures;
+        erasures = cache.broker.context.erasuresOf(feed);
+        if (erasures != known) {
+            List.copyOf(chunks.values()).forEach(this::drop);
+            List.copyOf(fillers).forEach(CacheFiller::close);
+        }
         if (!quiet.isEmpty()) {
             sweepQuiet();
         }

@@ -55,6 +55,7 @@ public final class Braid {
             SourceCommand.class,
             PutCommand.class,
             DeleteCommand.class,
+            EraseCommand.class,
             TailCommand.class,
             GroupCommand.class,
             SecurityCommand.class,

@@ -207,6 +207,11 @@ public final class FrontendContext {
         return ofTable == null ? 0 : ofTable.offsetIn(partition);
     }
 
+    /** Returns a number that rises whenever what a frontend keeps of a feed's changes may have an erased value. */
+    public long erasuresOf(Feed feed) {
+        return shared.node.readBuffers().dropsOf(feed);
+    }
+
     /** Completes on the loop once the node's catalog has all that was decided before. */
     public CompletableFuture<?> refreshCatalog() {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);

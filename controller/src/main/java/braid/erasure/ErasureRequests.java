@@ -1,0 +1,169 @@
+package braid.erasure;
+
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import braid.protocol.ErasureProtocol.ErasureState;
+import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.ShardEnd;
+import braid.protocol.ErasureProtocol.ErasurePlan;
+import braid.protocol.ErasureProtocol.ReadErasure;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.PlanErasure;
+import braid.erasure.CleanupProtocol.NoteErasure;
+import braid.shard.ShardProtocol.Close;
+import braid.protocol.Arguments;
+import braid.wire.Bytes;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.ErasedKey;
+import braid.model.KeyDigest;
+import braid.model.Stamps;
+import braid.link.Futures;
+import braid.model.Table;
+import braid.model.Feed;
+import braid.model.ErrorCode;
+import braid.model.BraidException;
+import braid.catalog.Erasure;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.catalog.Catalog;
+import braid.peer.NodeContext;
+/**
+ * On the catalog's leader: answers clients about erasures. A client first gets a plan, which says where each shard's log ends, and then has
+ * that much erased. So however often and late its request arrives, it takes no later write.
+ */
+final class ErasureRequests {
+    private static final int MOST_UNFINISHED = 1_000;
+
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final Editor editor;
+    private final Cleanups cleanups;
+
+    ErasureRequests(NodeContext context, Editor editor, Cleanups cleanups) {
+        this.context = context;
+        this.catalog = context.catalog();
+        this.editor = editor;
+        this.cleanups = cleanups;
+    }
+
+    void start() {
+        editor.serve(PlanErasure.class, asked -> catalog.refresh().thenCompose(fresh -> plan(asked)));
+        editor.serve(Erase.class, asked -> catalog.refresh().thenCompose(fresh -> erase(asked)));
+        editor.serve(ReadErasure.class, asked -> catalog.refresh().thenApply(fresh -> statusOf(nameOf(table(asked.table(), asked.key()), asked.key()))));
+    }
+
+    static BraidException outdated() {
+        return new BraidException(ErrorCode.FENCED, "The cluster has changed since the erasure was planned. Ask for it again.");
+    }
+
+    private CompletableFuture<ErasurePlan> plan(PlanErasure asked) {
+        Feed feed = table(asked.table(), asked.key());
+        int recoveries = catalog.recoveries().size();
+        return context.leaders()
+                .acrossMoves(map -> Futures.all(holders(map, feed, asked.key()).stream()
+                        .map(range -> range.isOpen()
+                                ? context.leaders().call(new Close(range.shard(), Stamps.NONE)).thenApply(end -> new ShardEnd(range.shard(), end.stamp()))
+                                : CompletableFuture.completedFuture(new ShardEnd(range.shard(), range.until())))
+                        .toList()))
+                .thenApply(ends -> new ErasurePlan(feed.identity(), recoveries, ends));
+    }
+
+    private CompletableFuture<ErasureStatus> erase(Erase asked) {
+        Feed feed = tableOf(asked);
+        requireRoom();
+        Table table = feed.tables().get(0);
+        KeyDigest digest = KeyDigest.of(asked.key());
+        int partition = table.pinned() ? ErasedKey.ANY_PARTITION : table.partitionOf(asked.key());
+        Map<Integer, Long> ends = new HashMap<>();
+        asked.plan().ends().forEach(end -> ends.put(end.shard(), end.stamp()));
+        List<NoteErasure> notes = new ArrayList<>();
+        for (ShardRange range : holders(catalog.shardMap(), feed, asked.key())) {
+            Long end = ends.get(range.shard());
+            if (end == null || end <= Stamps.NONE) {
+                throw outdated();
+            }
+            notes.add(new NoteErasure(range.shard(), new ErasedKey(table.id(), partition, digest, end), range.isOpen(), asked.plan().recoveries()));
+        }
+        long through = notes.stream().mapToLong(note -> note.key().through()).reduce(Stamps.NONE, Math::max);
+        return Futures.all(notes.stream().map(note -> context.leaders().call(note)).toList())
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(Futures.isRefusal(error, ErrorCode.MOVED) ? outdated() : error))
+                .thenCompose(noted -> editor.edit(draft -> {
+                    tableOf(asked);
+                    putOnRecord(draft, new Erasure(table.id(), digest, through, asked.plan().recoveries(), context.clock().millis(), 0));
+                }))
+                .thenApply(done -> statusOf(digest.nameIn(table.id())));
+    }
+
+    private void putOnRecord(Draft draft, Erasure erasure) {
+        Erasure known = lastOf(erasure.name());
+        if (known == null || known.recoveries() != erasure.recoveries() || known.through() < erasure.through()) {
+            draft.put(Erasure.UNFINISHED, erasure.name(), erasure);
+        }
+    }
+
+    private void requireRoom() {
+        List<Erasure> unfinished = catalog.all(Erasure.UNFINISHED, "");
+        if (unfinished.stream().filter(each -> !each.isInterrupted(catalog)).count() >= MOST_UNFINISHED) {
+            throw new BraidException(
+                    ErrorCode.BUSY,
+                    ("%d erasures are unfinished, which is the limit. %s".formatted(MOST_UNFINISHED, cleanups.waitingFor())).strip(),
+                    1_000);
+        }
+    }
+
+    private ErasureStatus statusOf(String name) {
+        Erasure erasure = lastOf(name);
+        if (erasure == null) {
+            return new ErasureStatus(ErasureState.NONE, 0, 0, "");
+        }
+        ErasureState state = erasure.erasedAtMillis() != 0
+                ? ErasureState.ERASED
+                : erasure.isInterrupted(catalog) ? ErasureState.INTERRUPTED : ErasureState.ERASING;
+        return new ErasureStatus(
+                state, erasure.askedAtMillis(), erasure.erasedAtMillis(), state == ErasureState.ERASING ? cleanups.waitingFor() : "");
+    }
+
+    private @Nullable Erasure lastOf(String name) {
+        Erasure unfinished = catalog.get(Erasure.UNFINISHED, name);
+        return unfinished != null ? unfinished : catalog.get(Erasure.FINISHED, name);
+    }
+
+    private static String nameOf(Feed table, Bytes key) {
+        return KeyDigest.of(key).nameIn(table.id());
+    }
+
+    /** Returns the shards that may have a change of a key, ended or not. */
+    private static List<ShardRange> holders(ShardMap map, Feed feed, Bytes key) {
+        Table table = feed.tables().get(0);
+        return map.ranges().stream()
+                .filter(range -> table.pinned()
+                        ? !table.partitionsIn(range.from(), range.to()).isEmpty()
+                        : range.has(table, table.partitionOf(key)))
+                .toList();
+    }
+
+    private Feed tableOf(Erase asked) {
+        Feed feed = table(asked.table(), asked.key());
+        if (feed.identity() != asked.plan().identity()) {
+            throw new BraidException(ErrorCode.CONFLICT, "Table '" + feed.name() + "' has just been dropped and made anew.");
+        } else if (asked.plan().recoveries() != catalog.recoveries().size()) {
+            throw outdated();
+        }
+        return feed;
+    }
+
+    private Feed table(String name, Bytes key) {
+        Arguments.require(key.length() > 0, "The key is empty.");
+        Feed feed = catalog.feed(name);
+        if (feed == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "There is no table named '" + name + "'. See 'braid table list'.");
+        }
+        Arguments.require(feed.isTable(), "'%s' is a feed. Erase the key in each of its tables.", name);
+        return feed;
+    }
+}

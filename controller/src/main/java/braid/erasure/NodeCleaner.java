@@ -1,0 +1,111 @@
+package braid.erasure;
+
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import braid.erasure.CleanupProtocol.NodeCleanness;
+import braid.erasure.CleanupProtocol.CleanNode;
+import braid.model.Words;
+import braid.model.Stamps;
+import braid.link.Futures;
+import braid.compaction.ErasedValueFiles;
+import braid.history.History;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.catalog.Catalog;
+import braid.peer.NodeContext;
+/** One node's part in a {@link Cleanup}. It purges the journal once its replicas have their checkpoints, and looks at what is left. */
+final class NodeCleaner {
+    /** A purge that was begun with these replicas. One that comes or goes afterwards may have written what it must remove. */
+    private record Purge(long cleanup, List<Shard> replicas, long id, BooleanSupplier isDone) {}
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final ErasedValueFiles values;
+    private final ReadBuffers buffers;
+    private @Nullable Purge purge;
+
+    NodeCleaner(NodeContext context, Shards shards, ErasedValueFiles values, ReadBuffers buffers) {
+        this.context = context;
+        this.shards = shards;
+        this.values = values;
+        this.buffers = buffers;
+        context.dispatcher().serve(CleanNode.class, (link, request) -> clean(request));
+        shards.observe(new Shards.Observer() {
+            @Override
+            public void onRemoved(Shard shard) {
+                purge = null;
+            }
+        });
+    }
+
+    private CompletableFuture<NodeCleanness> clean(CleanNode request) {
+        Map<Integer, Long> checkpoints = new HashMap<>();
+        request.checkpoints().forEach(end -> checkpoints.put(end.shard(), end.stamp()));
+        List<Shard> replicas = shards.all().stream().filter(shard -> shard.id() != Catalog.SHARD).toList();
+        String obstacle = obstacleToPurge(replicas, checkpoints);
+        if (!obstacle.isEmpty()) {
+            purge = null;
+            return CompletableFuture.completedFuture(new NodeCleanness(obstacle, 0));
+        }
+        if (purge == null || purge.cleanup != request.cleanup() || !purge.replicas.equals(replicas)) {
+            purge = new Purge(request.cleanup(), replicas, context.loop().random().nextLong(), shards.replicas().purgeJournalWhole());
+        }
+        if (request.isConfirming()) {
+            shards.replicas().forgetCheckpointedEntries();
+            long through = checkpoints.values().stream().reduce(Stamps.NONE, Math::max);
+            request.tables().forEach(table -> buffers.drop(table, through));
+        }
+        long spell = purge.id + replicas.stream().mapToLong(shard -> shard.logs().history().eraser().copiedParts()).sum();
+        List<CompletableFuture<String>> obstacles = new ArrayList<>();
+        replicas.forEach(shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
+        obstacles.add(values.remain(request.tables(), checkpoints).thenApply(any -> any ? "has latest values to rewrite" : ""));
+        obstacles.add(strayHistory());
+        obstacles.add(CompletableFuture.completedFuture(purge.isDone.getAsBoolean() ? "" : "is clearing its journal"));
+        return Futures.all(obstacles)
+                .thenApply(all -> new NodeCleanness(all.stream().filter(each -> !each.isEmpty()).findFirst().orElse(""), spell));
+    }
+
+    /** Shards are numbered as they begin. One that has begun since the checkpoints has got no erased value, and an older one is retired. */
+    private String obstacleToPurge(List<Shard> replicas, Map<Integer, Long> checkpoints) {
+        if (shards.replicas().isDiskFull()) {
+            return "has a full disk";
+        }
+        int newest = checkpoints.keySet().stream().reduce(0, Math::max);
+        for (Shard shard : replicas) {
+            Long stamp = checkpoints.get(shard.id());
+            if (stamp == null && shard.id() < newest) {
+                return "has yet to remove its replica of shard " + shard.id();
+            } else if (stamp != null && shard.checkpointedStamp() < stamp) {
+                return "has yet to catch up in shard " + shard.id();
+            }
+        }
+        return "";
+    }
+
+    private static CompletableFuture<String> obstacleInHistory(Shard shard, long checkpoint) {
+        History history = shard.logs().history();
+        return !history.isWhole()
+                ? CompletableFuture.completedFuture("is checking or repairing its history of shard " + shard.id())
+                : history.eraser()
+                        .filesLeft(checkpoint)
+                        .thenApply(files -> files == 0
+                                ? ""
+                                : "has %s of shard %d to go through".formatted(Words.count(files, "history file"), shard.id()));
+    }
+
+    private CompletableFuture<String> strayHistory() {
+        return shards.storage()
+                .watchedWorker("erasure")
+                .submit(shards.storage()::shardsWithFiles)
+                .thenApply(found -> found.stream()
+                        .filter(id -> shards.get(id) == null)
+                        .map(id -> "has history files of shard " + id + ", but no replica")
+                        .findFirst()
+                        .orElse(""));
+    }
+}

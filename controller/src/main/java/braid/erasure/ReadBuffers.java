@@ -1,0 +1,27 @@
+package braid.erasure;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import braid.model.Feed;
+import braid.fanout.Subscriptions;
+/** Makes a node give up the changes that it has in memory for its readers, so that a new reader gets no erased value from there. */
+public final class ReadBuffers {
+    private final Subscriptions subscriptions;
+    private final Map<Integer, Long> dropsByTable = new ConcurrentHashMap<>();
+
+    ReadBuffers(Subscriptions subscriptions) {
+        this.subscriptions = subscriptions;
+    }
+
+    /** Returns a number that rises whenever a frontend must give up what it has of a feed. Any thread may ask. */
+    public long dropsOf(Feed feed) {
+        return dropsByTable.isEmpty()
+                ? 0
+                : feed.tables().stream().mapToLong(table -> dropsByTable.getOrDefault(table.id(), 0L)).sum();
+    }
+
+    void drop(int table, long throughStamp) {
+        subscriptions.readAnew(table, throughStamp);
+        dropsByTable.merge(table, 1L, Long::sum);
+    }
+}

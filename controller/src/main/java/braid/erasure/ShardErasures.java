@@ -1,0 +1,96 @@
+package braid.erasure;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import braid.erasure.CleanupProtocol.CheckpointErasures;
+import braid.erasure.CleanupProtocol.EmptyIntakes;
+import braid.erasure.CleanupProtocol.NoteErasure;
+import braid.shard.ShardProtocol.Stamped;
+import braid.link.LinkProtocol.Done;
+import braid.shard.Command;
+import braid.model.ErasedKeys;
+import braid.topic.TrimNotices;
+import braid.model.Stamps;
+import braid.link.Futures;
+import braid.shard.ErasedKeyNotes;
+import braid.compaction.TableValues;
+import braid.shard.Registers;
+import braid.history.StoredFile;
+import braid.history.History;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.catalog.Catalog;
+import braid.peer.NodeContext;
+/** A shard leader's part in erasures: it logs them, has its replicas checkpoint, and removes the notes that retention has passed. */
+final class ShardErasures {
+    private static final int REMOVALS_AT_ONCE = 256;
+
+    private final NodeContext context;
+    private final Catalog catalog;
+
+    ShardErasures(NodeContext context, Shards shards) {
+        this.context = context;
+        this.catalog = context.catalog();
+        shards.serve(NoteErasure.class, this::note);
+        shards.serve(EmptyIntakes.class, this::emptyIntakes);
+        shards.serve(CheckpointErasures.class, (shard, request) -> checkpoint(shard));
+    }
+
+    /** A note stays for as long as its files do, since a replica may come back with an old disk. */
+    void removePassedNotes(Shard shard) {
+        History history = shard.logs().history();
+        if (shard.erased().all().isEmpty() || !shard.replica().isLeader() || !history.isWhole()) {
+            return;
+        }
+        long firstStart = history.endedFiles().stream()
+                .mapToLong(StoredFile::start)
+                .reduce(history.latest().openStart(), Math::min);
+        Map<Integer, Long> lastStamps = new HashMap<>();
+        List<Registers.Put> removals = shard.erased().all().stream()
+                .filter(noted -> Math.min(
+                                noted.key().through(),
+                                lastStamps.computeIfAbsent(noted.key().table(), shard.logs()::lastStampOf))
+                        <= firstStart)
+                .limit(REMOVALS_AT_ONCE)
+                .filter(noted -> new TableValues(shard, noted.key().table()).arePast(noted, catalog))
+                .map(ErasedKeyNotes::toRemove)
+                .toList();
+        if (!removals.isEmpty()) {
+            Futures.whenDone(context.loop(), shard.update(removals), stamp -> {}, refusal -> {});
+        }
+    }
+
+    /** Whatever the request says, it reaches no change that is saved after it was planned. */
+    private CompletableFuture<Done> note(Shard shard, NoteErasure request) {
+        if (catalog.wasRecoveredSince(request.recoveries(), shard.id())
+                || request.key().through() > Math.max(shard.closedStamp(), shard.span().hasEnded() ? shard.span().end() : Stamps.NONE)) {
+            throw ErasureRequests.outdated();
+        }
+        return ErasedKeyNotes.note(shard, request.key()).thenApply(stamp -> {
+            if (request.isOpen()) {
+                shard.span().requireReaching(stamp); // A successor may have taken over the values without this note.
+            }
+            return new Done();
+        });
+    }
+
+    private CompletableFuture<Done> emptyIntakes(Shard shard, EmptyIntakes request) {
+        return shard.closeForRecord().thenCompose(present -> TrimNotices.tellIntakes(context, shard)).thenApply(all -> new Done());
+    }
+
+    /** The first entry shows that this leader has every note. */
+    private CompletableFuture<Stamped> checkpoint(Shard shard) {
+        return shard.closeForRecord()
+                .thenComposeAsync(
+                        present -> {
+                            long openStart = shard.logs().history().latest().openStart();
+                            ErasedKeys erased = shard.erased();
+                            return shard.submit(new Command.Seal(
+                                    erased.through() > openStart && shard.logs().hasChangedAfter(erased.partitions(), openStart)));
+                        },
+                        context.loop())
+                .thenApply(Stamped::new);
+    }
+}
