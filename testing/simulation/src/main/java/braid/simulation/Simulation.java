@@ -33,6 +33,7 @@ public final class Simulation {
     private static final long FOUNDING_MICROS = 400_000;
     private static final long SETBACK_MICROS = 9_000_000;
     private static final long AFTERMATH_MICROS = 3_000_000;
+    private static final long ERASURE_MICROS = 9_000_000;
 
     /** How long ended shards stay in the runs that retire them. None of their faults lasts as long. */
     private static final long STAY_MICROS = 20_000_000;
@@ -50,6 +51,7 @@ public final class Simulation {
     private final long initAfterMicros;
     private final SimCluster cluster;
     private final boolean hasRollout;
+    private final boolean hasErasures;
     private final List<SimHost> clients = new ArrayList<>();
     private final List<SimReader> readers = new ArrayList<>();
 
@@ -61,6 +63,7 @@ public final class Simulation {
         this.cluster =
                 new SimCluster(world, randomPlan(RangeMoves.areIn(seed), Balance.scalesIn(seed)), initAfterMicros);
         this.hasRollout = Rollout.isIn(seed);
+        this.hasErasures = ErasedPeople.areIn(seed);
     }
 
     /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
@@ -98,6 +101,7 @@ public final class Simulation {
         // Its model knows of no lost history.
         CompactedTopic compacted =
                 cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
+        ErasedPeople people = hasErasures ? new ErasedPeople(cluster, log) : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
         Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
 
@@ -165,6 +169,11 @@ public final class Simulation {
             scatter(pick(0, 4), stormMicros, compacted::change);
         }
 
+        if (people != null) {
+            others.add(people);
+            scatter(20, stormMicros, people::writeSome);
+            scatter(pick(1, 3, 10), stormMicros, people::eraseOne);
+        }
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
         if (disastrous) {
@@ -201,6 +210,9 @@ public final class Simulation {
             world.runFor(AFTERMATH_MICROS);
         }
 
+        if (people != null) {
+            eraseAmidFewFaults(people, faults, moves);
+        }
         log.accept("healing");
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
@@ -219,6 +231,9 @@ public final class Simulation {
         }
         if (compacted != null) {
             compacted.verify();
+        }
+        if (people != null) {
+            people.verify();
         }
         if (copies != null) {
             copies.verify();
@@ -267,6 +282,16 @@ public final class Simulation {
         for (SimReader reader : readers) {
             await("a reader to catch up", reader::isCaughtUp, reader::toString);
         }
+    }
+
+    /** No erasure finishes in a storm, since that needs every node for some seconds. */
+    private void eraseAmidFewFaults(ErasedPeople people, Faults faults, RangeMoves moves) {
+        faults.heal();
+        scatter(3, ERASURE_MICROS, people::writeSome);
+        scatter(pick(1, 3), ERASURE_MICROS / 3, people::eraseOne);
+        scatter(pick(0, 2, 5), ERASURE_MICROS, faults::strike);
+        scatter(cluster.plan.hasMoves() ? pick(0, 2) : 0, ERASURE_MICROS, moves::moveSome);
+        world.runFor(ERASURE_MICROS);
     }
 
     /** Makes a heap small enough for its least shares to matter, and leaves it more or less full for good. */
