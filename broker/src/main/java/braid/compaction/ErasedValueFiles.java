@@ -1,15 +1,16 @@
 package braid.compaction;
 
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collection;
-import java.util.Map;
-import java.util.List;
-import braid.model.Stamps;
 import braid.latest.ValueFile;
+import braid.model.Stamps;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
 /** Finds the files of latest values on this node that may still have an erased value. */
 public final class ErasedValueFiles {
     private final Shards shards;

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.model.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -20,6 +19,7 @@ import braid.latest.ValueFile;
 import braid.latest.ValueImport;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.model.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,6 +14,7 @@ import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
 import braid.model.CompactionRules;
+import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.model.PartitionIds;

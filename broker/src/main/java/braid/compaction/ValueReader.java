@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.model.ErasedKeys;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.SnapshotRows;
@@ -8,6 +7,7 @@ import braid.host.HeapShare;
 import braid.host.Host;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
+import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;

@@ -1,6 +1,5 @@
 package braid.fanout;
 
-import java.util.function.Predicate;
 import braid.catalog.Keeping;
 import braid.host.HeapShare;
 import braid.host.Loop;
@@ -12,7 +11,7 @@ import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
 import braid.peer.NodeContext;
-import braid.shard.LossJudge;
+import braid.shard.loss.LossJudge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,14 @@
 package braid.shard;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import java.util.List;
-import braid.wire.Records;
-import braid.model.ErrorCode;
 import braid.link.Futures;
 import braid.model.ErasedKey;
 import braid.model.ErasedKeys;
+import braid.model.ErrorCode;
+import braid.wire.Records;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
 /** The registers by which a shard's log has its erasures. There is one for each key. Successors need none: they get no erased value. */
 public final class ErasedKeyNotes {
     public static final String PREFIX = "erased/";

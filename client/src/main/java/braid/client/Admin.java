@@ -1,10 +1,5 @@
 package braid.client;
 
-import braid.protocol.ErasureProtocol.ErasureStatus;
-import braid.protocol.ErasureProtocol.ReadErasure;
-import braid.protocol.ErasureProtocol.Erase;
-import braid.protocol.ErasureProtocol.PlanErasure;
-import braid.wire.Bytes;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -52,6 +47,10 @@ import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.ShardsMoved;
 import braid.protocol.CompactedProtocol.ChangePolicy;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.PlanErasure;
+import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -69,6 +68,7 @@ import braid.protocol.TableProtocol.TableDrop;
 import braid.protocol.UpgradeProtocol.UpgradeCluster;
 import braid.protocol.UpgradeProtocol.Upgraded;
 import braid.protocol.WriteProtocol.GetRoutes;
+import braid.wire.Bytes;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,21 +1,22 @@
 package braid.erasure;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import braid.catalog.Erasure;
+import braid.catalog.Schema;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
+import braid.erasure.CleanupProtocol.CleanNode;
 import braid.erasure.CleanupProtocol.EmptyIntakes;
 import braid.erasure.CleanupProtocol.NodeCleanness;
-import braid.erasure.CleanupProtocol.CleanNode;
-import braid.protocol.ErasureProtocol.ShardEnd;
-import braid.catalog.Schema;
-import braid.peer.Leaders;
-import braid.model.BraidException;
 import braid.link.Futures;
-import braid.catalog.Erasure;
+import braid.model.BraidException;
+import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.protocol.ErasureProtocol.ShardEnd;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One attempt of the catalog's leader to get some erasures' values off all disks. Any shard's journal may have them, as a Kafka
  * intake, and any node's, as a former replica. So every shard checkpoints, and then every node is asked until it is clean.

@@ -1,15 +1,16 @@
 package braid.erasure;
 
-import java.util.List;
 import braid.link.LinkProtocol.Done;
-import braid.protocol.ErasureProtocol.ShardEnd;
-import braid.shard.ShardProtocol.Stamped;
+import braid.link.Request;
 import braid.model.ErasedKey;
 import braid.peer.ToShard;
-import braid.link.Request;
+import braid.protocol.ErasureProtocol.ShardEnd;
+import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
+
 /** What the catalog's leader asks of shards and nodes in order to erase keys. Tags 1920 to 1939. */
 public final class CleanupProtocol implements Vocabulary.Protocol {
     /**

@@ -1,17 +1,18 @@
 package braid.erasure;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.List;
-import java.util.Collections;
-import braid.link.LinkProtocol.Done;
+import braid.catalog.Catalog;
 import braid.catalog.Erasure;
+import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
-import braid.catalog.Catalog;
 import braid.peer.NodeContext;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** On the catalog's leader: runs one {@link Cleanup} after another while erasures are unfinished, and records their ends. */
 final class Cleanups {
     static final int MOST_FINISHED = 2_000;

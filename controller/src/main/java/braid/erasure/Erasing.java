@@ -1,12 +1,13 @@
 package braid.erasure;
 
-import braid.catalog.Erasure;
-import braid.fanout.Subscriptions;
-import braid.compaction.ErasedValueFiles;
-import braid.metadata.Editor;
-import braid.shard.Shards;
 import braid.catalog.Catalog;
+import braid.catalog.Erasure;
+import braid.compaction.ErasedValueFiles;
+import braid.fanout.Subscriptions;
+import braid.metadata.Editor;
 import braid.peer.NodeContext;
+import braid.shard.Shards;
+
 /** Puts together a node's work on erasures. */
 public final class Erasing {
     private static final long ROUND_MICROS = 1_000_000;

@@ -1,37 +1,38 @@
 package braid.erasure;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import braid.protocol.ErasureProtocol.ErasureState;
-import braid.protocol.ErasureProtocol.ErasureStatus;
-import braid.protocol.ErasureProtocol.ShardEnd;
-import braid.protocol.ErasureProtocol.ErasurePlan;
-import braid.protocol.ErasureProtocol.ReadErasure;
-import braid.protocol.ErasureProtocol.Erase;
-import braid.protocol.ErasureProtocol.PlanErasure;
-import braid.erasure.CleanupProtocol.NoteErasure;
-import braid.shard.ShardProtocol.Close;
-import braid.protocol.Arguments;
-import braid.wire.Bytes;
-import braid.model.ShardMap;
-import braid.model.ShardRange;
-import braid.model.ErasedKey;
-import braid.model.KeyDigest;
-import braid.model.Stamps;
-import braid.link.Futures;
-import braid.model.Table;
-import braid.model.Feed;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
+import braid.catalog.Catalog;
 import braid.catalog.Erasure;
+import braid.erasure.CleanupProtocol.NoteErasure;
+import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
-import braid.catalog.Catalog;
+import braid.model.BraidException;
+import braid.model.ErasedKey;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.KeyDigest;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.Stamps;
+import braid.model.Table;
 import braid.peer.NodeContext;
+import braid.protocol.Arguments;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.ErasurePlan;
+import braid.protocol.ErasureProtocol.ErasureState;
+import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.PlanErasure;
+import braid.protocol.ErasureProtocol.ReadErasure;
+import braid.protocol.ErasureProtocol.ShardEnd;
+import braid.shard.ShardProtocol.Close;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * On the catalog's leader: answers clients about erasures. A client first gets a plan, which says where each shard's log ends, and then has
  * that much erased. So however often and late its request arrives, it takes no later write.

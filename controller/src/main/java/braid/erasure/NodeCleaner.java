@@ -1,23 +1,24 @@
 package braid.erasure;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import braid.erasure.CleanupProtocol.NodeCleanness;
-import braid.erasure.CleanupProtocol.CleanNode;
-import braid.model.Words;
-import braid.model.Stamps;
-import braid.link.Futures;
+import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
+import braid.erasure.CleanupProtocol.CleanNode;
+import braid.erasure.CleanupProtocol.NodeCleanness;
 import braid.history.History;
+import braid.link.Futures;
+import braid.model.Stamps;
+import braid.model.Words;
+import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
-import braid.catalog.Catalog;
-import braid.peer.NodeContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** One node's part in a {@link Cleanup}. It purges the journal once its replicas have their checkpoints, and looks at what is left. */
 final class NodeCleaner {
     /** A purge that was begun with these replicas. One that comes or goes afterwards may have written what it must remove. */

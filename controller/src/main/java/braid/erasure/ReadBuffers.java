@@ -1,9 +1,10 @@
 package braid.erasure;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import braid.model.Feed;
 import braid.fanout.Subscriptions;
+import braid.model.Feed;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** Makes a node give up the changes that it has in memory for its readers, so that a new reader gets no erased value from there. */
 public final class ReadBuffers {
     private final Subscriptions subscriptions;

@@ -1,28 +1,29 @@
 package braid.erasure;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import braid.catalog.Catalog;
+import braid.compaction.TableValues;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
 import braid.erasure.CleanupProtocol.EmptyIntakes;
 import braid.erasure.CleanupProtocol.NoteErasure;
-import braid.shard.ShardProtocol.Stamped;
-import braid.link.LinkProtocol.Done;
-import braid.shard.Command;
-import braid.model.ErasedKeys;
-import braid.topic.TrimNotices;
-import braid.model.Stamps;
-import braid.link.Futures;
-import braid.shard.ErasedKeyNotes;
-import braid.compaction.TableValues;
-import braid.shard.Registers;
-import braid.history.StoredFile;
 import braid.history.History;
-import braid.shard.Shard;
-import braid.shard.Shards;
-import braid.catalog.Catalog;
+import braid.history.StoredFile;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.model.ErasedKeys;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.shard.Command;
+import braid.shard.ErasedKeyNotes;
+import braid.shard.Registers;
+import braid.shard.Shard;
+import braid.shard.ShardProtocol.Stamped;
+import braid.shard.Shards;
+import braid.topic.producer.TrimNotices;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
 /** A shard leader's part in erasures: it logs them, has its replicas checkpoint, and removes the notes that retention has passed. */
 final class ShardErasures {
     private static final int REMOVALS_AT_ONCE = 256;

@@ -1,16 +1,17 @@
 package braid.monitor;
 
-import java.util.TreeMap;
-import java.util.Map;
+import braid.catalog.Catalog;
+import braid.catalog.Erasure;
+import braid.model.Table;
+import braid.model.Words;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.Severity;
 import java.util.ArrayList;
 import java.util.List;
-import braid.protocol.MonitorProtocol.Ailment;
-import braid.protocol.MonitorProtocol.Severity;
-import braid.protocol.MonitorProtocol.Finding;
-import braid.model.Words;
-import braid.model.Table;
-import braid.catalog.Erasure;
-import braid.catalog.Catalog;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** Tells the operator of erasures that are overdue, or that will never end. */
 final class ErasureDoctor {
     private static final long OVERDUE_MILLIS = 3_600_000;

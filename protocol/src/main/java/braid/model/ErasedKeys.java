@@ -1,13 +1,14 @@
 package braid.model;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import braid.wire.ByteWriter;
 import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** A shard's erasures at one moment, and what they make of changes. It never changes, so any thread may use it. */
 public final class ErasedKeys {
     public static final ErasedKeys NONE = new ErasedKeys(List.of(), Stamps.NONE);

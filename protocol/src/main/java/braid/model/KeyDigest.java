@@ -1,10 +1,11 @@
 package braid.model;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
 /** The first half of a key's SHA-256, by which an erasure names its key without keeping it. */
 public record KeyDigest(long high, long low) {
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(() -> {

@@ -1,11 +1,12 @@
 package braid.protocol;
 
-import java.util.List;
 import braid.link.Request;
-import braid.wire.Message;
 import braid.wire.Bytes;
+import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
+
 /** Erasing a key. Tags 1910 to 1919. Every request is safe to repeat, and to arrive late. */
 public final class ErasureProtocol implements Vocabulary.Protocol {
     /** Asks how far each shard that may have a key has come. It changes nothing. */

@@ -1,6 +1,5 @@
 package braid.replication;
 
-import java.util.function.BooleanSupplier;
 import braid.host.Loop;
 import braid.journal.Journal;
 import braid.journal.KeptSegments;
@@ -12,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes every replica's records to the journal, and syncs them together, one sync at a time. */

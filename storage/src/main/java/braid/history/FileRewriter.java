@@ -1,12 +1,11 @@
 package braid.history;
 
-import java.util.stream.IntStream;
-import braid.readiness.Visits;
-import braid.model.ErasedKeys;
 import braid.host.Disk;
 import braid.link.Futures;
+import braid.model.ErasedKeys;
 import braid.model.PartitionSet;
 import braid.model.TableStamps;
+import braid.readiness.Visits;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Gets the changes of trimmed tables, or erased values, out of the ended files that are still needed. It copies the other blocks as they are

@@ -1,14 +1,15 @@
 package braid.history;
 
-import java.util.concurrent.CompletableFuture;
+import braid.link.Futures;
+import braid.model.ErasedKeys;
+import braid.model.Stamps;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.List;
-import java.util.Iterator;
-import braid.link.Futures;
-import braid.model.Stamps;
-import braid.model.ErasedKeys;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Gets erased values out of one replica's files. It stores nothing: each process looks through every file that may have one, and
  * looks again after any part of it has come from another replica. Until a file is known to be clean, reads apply the erasures.

@@ -1,19 +1,20 @@
 package braid.history;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import braid.wire.ByteWriter;
+import braid.history.WindowDirectory.Block;
+import braid.history.WindowDirectory.Entry;
+import braid.journal.RecordAddress;
+import braid.model.ErasedKeys;
+import braid.model.Piece;
+import braid.readiness.Visits;
 import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Codec;
-import braid.journal.RecordAddress;
-import braid.readiness.Visits;
-import braid.model.Piece;
-import braid.model.ErasedKeys;
-import braid.history.WindowDirectory.Entry;
-import braid.history.WindowDirectory.Block;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A block of a window, read and checked.
  *

@@ -1,9 +1,8 @@
 package braid.history;
 
-import java.util.Objects;
-import braid.model.ErasedKeys;
 import braid.history.WindowDirectory.Block;
 import braid.journal.RecordAddress;
+import braid.model.ErasedKeys;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.TableStamps;
@@ -13,6 +12,7 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** A sealed window's place in its file. Reads what {@link WindowEncoder} wrote. */
 record Window(WindowDirectory directory, long offset, long blocksOffset) {

@@ -1,11 +1,12 @@
 package braid.latest;
 
-import braid.wire.ByteWriter;
-import braid.wire.ByteReader;
-import braid.wire.Bytes;
-import braid.model.PartitionIds;
 import braid.model.ChangeFormat;
 import braid.model.ErasedKeys;
+import braid.model.PartitionIds;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+
 /** One row as an erasure leaves it. */
 final class ErasedRow extends Rows {
     private ErasedRow(Rows row) {

@@ -1,7 +1,7 @@
 package braid.latest;
 
-import braid.model.ErasedKeys;
 import braid.host.Disk;
+import braid.model.ErasedKeys;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.wire.ByteWriter;

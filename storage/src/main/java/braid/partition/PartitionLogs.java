@@ -1,6 +1,5 @@
 package braid.partition;
 
-import braid.model.Stamps;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,6 +11,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.readiness.Activity;
 import braid.readiness.LiveLogs;

@@ -1,11 +1,11 @@
 package braid.latest;
 
-import braid.model.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.model.ChangeFormat;
+import braid.model.ErasedKeys;
 import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.Position;

@@ -1,20 +1,17 @@
 package braid.http;
 
-import braid.json.ErasureView;
-import braid.wire.Bytes;
-import braid.protocol.Arguments;
-import java.util.Optional;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.client.Admin;
 import braid.client.SeekOptions;
 import braid.client.SkipOptions;
 import braid.json.Declarations;
+import braid.json.ErasureView;
 import braid.json.FeedView;
 import braid.json.Keep;
 import braid.json.ReshapedView;
@@ -32,10 +29,13 @@ import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.Arguments;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Managing tables, feeds and groups, with the JSON that the command line prints. */

@@ -1,15 +1,16 @@
 package braid.json;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import java.util.Locale;
-import java.util.Base64;
-import braid.model.ErrorCode;
+import braid.client.Admin;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.ErasureProtocol.ErasureStatus;
 import braid.wire.Bytes;
-import braid.client.Admin;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** How far a key's last erasure has come. With {@code applied}, that is the one which was just asked for. */
 public record ErasureView(
         String table,

@@ -1,19 +1,20 @@
 package braid.cli;
 
-import java.io.IOException;
-import java.util.Base64;
-import java.util.Objects;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import java.io.InterruptedIOException;
+import braid.client.BraidClient;
+import braid.json.ErasureView;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.ErasureProtocol.ErasureState;
 import braid.protocol.ErasureProtocol.ErasureStatus;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
-import braid.json.ErasureView;
 import braid.wire.Bytes;
-import braid.client.BraidClient;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Base64;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
         name = "erase",
         description = {

@@ -2,29 +2,30 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import braid.wire.Bytes;
-import braid.model.Table;
 import braid.client.BraidClient;
-import braid.model.ErrorCode;
-import braid.simulation.StoredText;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
+import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.simulation.StoredText;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.NoSuchFileException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Follows {@code docs/erasing.md} on three real nodes, and searches their folders. */
 @Timeout(300)
 final class ErasingGuideTest {

@@ -2,36 +2,37 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
+import braid.catalog.Catalog;
+import braid.catalog.Erasure;
+import braid.client.Admin;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Saved;
+import braid.client.Start;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Header;
+import braid.model.KeyDigest;
+import braid.node.Node;
+import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import braid.model.Header;
-import braid.protocol.ErasureProtocol.ErasureStatus;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
-import braid.link.Futures;
-import braid.wire.Bytes;
-import braid.model.KeyDigest;
-import braid.catalog.Erasure;
-import braid.catalog.Catalog;
-import braid.node.Node;
-import braid.client.Start;
-import braid.client.ReadOptions;
-import braid.client.Batch;
-import braid.client.Reader;
-import braid.client.Change;
-import braid.client.Saved;
-import braid.client.Admin;
-import braid.client.BraidClient;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Adds the table {@code people} to a run, whose few keys are written and erased again and again. In half of the runs it keeps its latest values.
  *

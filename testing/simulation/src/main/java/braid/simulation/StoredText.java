@@ -2,15 +2,16 @@ package braid.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.IOException;
-import java.util.HexFormat;
-import java.util.TreeMap;
-import java.util.Map;
-import braid.testing.SimDisk;
 import braid.host.Disk;
+import braid.testing.SimDisk;
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** Searches a file as someone would who had the disk: in its bytes, and in every zstd frame among them, whatever the file's format. */
 public final class StoredText {
     private static final String ZSTD_MAGIC = new String(HexFormat.of().parseHex("28b52ffd"), ISO_8859_1);
