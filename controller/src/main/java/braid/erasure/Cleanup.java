@@ -1,5 +1,7 @@
 package braid.erasure;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * and none has got anything in between.
  */
 final class Cleanup {
+    private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
+
     /** Each of these also empties one more of the layers that readers' pages pass: a merger, a relay and a frontend. */
     private static final int CONFIRMING_ROUNDS = 3;
 
@@ -87,6 +91,7 @@ final class Cleanup {
     }
 
     private boolean judge(List<Integer> nodes, List<NodeCleanness> answers) {
+        LOG.debug("For {} erasures, nodes {} say {}", erasures.size(), nodes, answers);
         Map<Integer, Long> found = new HashMap<>();
         awaitsASilentNode = answers.contains(SILENT);
         waitingFor = "";

@@ -30,6 +30,9 @@ final class NodeCleaner {
     private final ReadBuffers buffers;
     private @Nullable Purge purge;
 
+    /** The journal cannot tell its later work from this purge's, so it is believed the first time that it is at rest. */
+    private boolean isPurged;
+
     NodeCleaner(NodeContext context, Shards shards, ErasedValueFiles values, ReadBuffers buffers) {
         this.context = context;
         this.shards = shards;
@@ -55,7 +58,9 @@ final class NodeCleaner {
         }
         if (purge == null || purge.cleanup != request.cleanup() || !purge.replicas.equals(replicas)) {
             purge = new Purge(request.cleanup(), replicas, context.loop().random().nextLong(), shards.replicas().purgeJournalWhole());
+            isPurged = false;
         }
+        isPurged |= purge.isDone.getAsBoolean();
         if (request.isConfirming()) {
             shards.replicas().forgetCheckpointedEntries();
             long through = checkpoints.values().stream().reduce(Stamps.NONE, Math::max);
@@ -66,7 +71,7 @@ final class NodeCleaner {
         replicas.forEach(shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
         obstacles.add(values.remain(request.tables(), checkpoints).thenApply(any -> any ? "has latest values to rewrite" : ""));
         obstacles.add(strayHistory());
-        obstacles.add(CompletableFuture.completedFuture(purge.isDone.getAsBoolean() ? "" : "is clearing its journal"));
+        obstacles.add(CompletableFuture.completedFuture(isPurged ? "" : "is clearing its journal"));
         return Futures.all(obstacles)
                 .thenApply(all -> new NodeCleanness(all.stream().filter(each -> !each.isEmpty()).findFirst().orElse(""), spell));
     }

@@ -87,6 +87,7 @@ final class ErasedPeople implements Readers {
     private final List<Sent> sent = new ArrayList<>();
     private final List<Order> orders = new ArrayList<>();
     private final Map<Integer, Life> lives = new HashMap<>();
+    private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
     private boolean settled;
     private boolean isOver;
 
@@ -154,7 +155,13 @@ final class ErasedPeople implements Readers {
             KEYS.forEach(this::write);
             cluster.await("the last writes of " + NAME, this::isCaughtUp, this::toString);
         }
-        cluster.await("every erasure to finish", () -> unfinished().isEmpty(), this::toString);
+        cluster.await(
+                "every erasure to finish",
+                () -> {
+                    removeDeadNodes();
+                    return unfinished().isEmpty();
+                },
+                this::toString);
         cluster.world.runFor(2 * LOOK_MICROS);
         isOver = true;
         List<Sent> erased = orders.stream()
@@ -201,6 +208,17 @@ final class ErasedPeople implements Readers {
                     rows.stream().anyMatch(row -> row.keyText().equals(write.key) && row.sequence() >= saved.sequence()),
                     "A snapshot lacks a key that was written after its erasure",
                     write);
+        }
+    }
+
+    /** An erasure waits for a node that never comes back, until the operator gives its disk up. */
+    private void removeDeadNodes() {
+        if (removal.isDone()) {
+            catalog().stream()
+                    .flatMap(catalog -> catalog.members().stream())
+                    .filter(member -> cluster.nodes.get(member.node()).isKeptDown())
+                    .findFirst()
+                    .ifPresent(dead -> removal = admin.removeByForce(dead.node()));
         }
     }
 
