@@ -1,7 +1,5 @@
 package braid.erasure;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt of the catalog's leader to get some erasures' values off all disks. Any shard's journal may have them, as a Kafka

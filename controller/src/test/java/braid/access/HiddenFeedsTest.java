@@ -1,5 +1,9 @@
 package braid.access;
 
+import braid.protocol.ErasureProtocol.ErasureState;
+import braid.protocol.ErasureProtocol.ErasurePlan;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.PlanErasure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -471,6 +475,18 @@ final class HiddenFeedsTest {
         assertThat(authorizer.refusalOf(plain.spanning(new Span("outbox", 1, Bytes.EMPTY, Bytes.utf8("1"), 0))))
                 .extracting(BraidException::code)
                 .isEqualTo(ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void onlyAnAdminOfATableErasesAKeyOrHearsOfThat() {
+        BraidClient reader = readerOf("wages");
+        Bytes key = Bytes.utf8("ada");
+        ErasurePlan plan = world.await(admin.call(new PlanErasure("wages", key)));
+
+        assertThat(isForbidden(reader.admin().erase("wages", key))).isTrue();
+        assertThat(isForbidden(reader.call(new Erase("wages", key, plan)))).isTrue();
+        assertThat(isForbidden(reader.admin().erasureOf("wages", key))).isTrue();
+        assertThat(world.await(admin.admin().erase("wages", key)).state()).isEqualTo(ErasureState.ERASING);
     }
 
     @Test

@@ -8,6 +8,19 @@ import org.junit.jupiter.api.Test;
 /** A table's own retention, and its drop. */
 final class TableRoutesTest extends FrontendFixture {
     @Test
+    void aKeyIsErasedOnlyByForce() throws Exception {
+        String path = "/v1/tables/" + table + "/erase";
+        curl.post(changes, "{\"key\": \"ada\", \"value\": \"Turin\"}").ok();
+        curl.post(path, "{\"force\": true}").isRefusal(400, ErrorCode.INVALID_ARGUMENT, "key_base64");
+        curl.post(path, "{\"key_base64\": \"?\"}").isRefusal(400, ErrorCode.INVALID_ARGUMENT, "base64");
+
+        assertThat(curl.post(path, "{\"key\": \"ada\"}").ok().get("state").asText()).isEqualTo("none");
+        assertThat(curl.get(changes + "?until_now=true").ok().toString()).contains("Turin");
+        assertThat(curl.post(path, "{\"key_base64\": \"YWRh\", \"force\": true}").ok().get("state").asText()).isEqualTo("erasing");
+        assertThat(curl.post(path, "{\"key\": \"ada\"}").ok().get("state").asText()).startsWith("eras");
+    }
+
+    @Test
     void keepingLessAndDroppingArePreviewedUntilTheyAreForced() {
         String path = "/v1/tables/" + table;
         curl.post(changes, lines(0, 20)).ok();

@@ -35,7 +35,7 @@ public final class StoredText {
     }
 
     /** Returns that for each file of a disk, by name. One that cannot be read is left out. */
-    static Map<String, String> on(SimDisk disk) {
+    public static Map<String, String> on(SimDisk disk) {
         Map<String, String> files = new TreeMap<>();
         for (String name : disk.list("")) {
             try (Disk.File file = disk.open(name)) {

@@ -1,4 +1,4 @@
-package braid.simulation;
+package braid.simulation.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +26,13 @@ import braid.protocol.ErasureProtocol.ErasureStatus;
 import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.MonitorProtocol.Ailment;
+import braid.simulation.HandProducer;
+import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimKafkaClient;
+import braid.simulation.SimNode;
+import braid.simulation.StoredText;
+import braid.simulation.Story;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
 import java.time.Duration;
