@@ -1,5 +1,6 @@
 package braid.kafka.connection;
 
+import braid.host.Loop;
 import braid.kafka.Broker;
 import braid.kafka.KafkaErrors;
 import braid.kafka.group.StoredGroup;
@@ -10,6 +11,7 @@ import braid.model.Limits;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.FindDelivered;
 import braid.server.ClientPresence;
+import braid.server.FrontendContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,19 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
         return new Call<>(broker, connection, head, other);
     }
 
+    public FrontendContext context() {
+        return broker.context;
+    }
+
+    public Loop loop() {
+        return broker.loop;
+    }
+
+    /** Returns the caller's consumer group of this name, if this frontend coordinates it. */
+    public CompletableFuture<StoredGroup> group(String name) {
+        return broker.coordinator.find(caller(), name);
+    }
+
     public Caller caller() {
         return connection.login.caller();
     }
@@ -64,13 +79,12 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
     /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */
     public <R> CompletableFuture<R> withGroup(
             String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
-        return KafkaErrors.orElse(
-                broker.coordinator.find(broker, caller(), name).thenCompose(answer), why -> {
-                    if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
-                        complain("cannot use group '" + name + "': " + why.getMessage());
-                    }
-                    return refuse.apply(KafkaErrors.ofGroup(why));
-                });
+        return KafkaErrors.orElse(group(name).thenCompose(answer), why -> {
+            if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
+                complain("cannot use group '" + name + "': " + why.getMessage());
+            }
+            return refuse.apply(KafkaErrors.ofGroup(why));
+        });
     }
 
     /** Completes if the client still waits for the answer, so that a change cannot land behind its later ones. */
