@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.model.ErasedKey;
 import braid.model.KeyDigest;
+
 /**
  * An erasure that every shard which may have its key has logged.
  *

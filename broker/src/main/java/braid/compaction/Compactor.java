@@ -241,7 +241,8 @@ final class Compactor {
         long erasedAt = values.shard().erased().lastNotedIn(values.table());
         return !nextErasureAt.containsKey(values)
                         && (files.stream().anyMatch(file -> file.name().claim() < erasedAt)
-                        || MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog())))
+                                || MergePolicy.isErasureDue(
+                                        files, values.trimmedThrough(), values.horizon(context.catalog())))
                 ? files
                 : MergePolicy.bySize(files);
     }

@@ -30,27 +30,32 @@ public final class ErasedValueFiles {
      */
     public CompletableFuture<Boolean> remain(Collection<Integer> tables, Map<Integer, Long> checkpoints) {
         List<ValueFile.Name> coming = copier.underWay();
-        return folder.worker().submit(this::namesOnDisk).thenApply(names -> Stream.concat(coming.stream(), names.stream())
-                        .filter(name -> tables.contains(name.table()))
-                        .anyMatch(name -> isLeftOver(name, checkpoints.getOrDefault(name.shard(), Stamps.NONE)))
-                || shards.all().stream()
-                        .anyMatch(shard -> tables.stream().anyMatch(table -> new TableValues(shard, table)
-                                .hasFileBegunBefore(Math.min(
-                                        shard.erased().lastNotedIn(table),
-                                        checkpoints.getOrDefault(shard.id(), Stamps.NONE))))));
+        return folder.worker()
+                .submit(this::namesOnDisk)
+                .thenApply(names -> Stream.concat(coming.stream(), names.stream())
+                                .filter(name -> tables.contains(name.table()))
+                                .anyMatch(name -> isLeftOver(name, checkpoints.getOrDefault(name.shard(), Stamps.NONE)))
+                        || shards.all().stream()
+                                .anyMatch(shard -> tables.stream()
+                                        .anyMatch(table -> new TableValues(shard, table)
+                                                .hasFileBegunBefore(Math.min(
+                                                        shard.erased().lastNotedIn(table),
+                                                        checkpoints.getOrDefault(shard.id(), Stamps.NONE))))));
     }
 
     private boolean isLeftOver(ValueFile.Name name, long checkpoint) {
         Shard shard = shards.get(name.shard());
         return shard == null
                 || (name.claim() < checkpoint
-                        && new TableValues(shard, name.table()).files().stream().noneMatch(file -> file.name().equals(name)));
+                        && new TableValues(shard, name.table())
+                                .files().stream().noneMatch(file -> file.name().equals(name)));
     }
 
     private List<ValueFile.Name> namesOnDisk() throws IOException {
         int skipped = ValueFile.Name.UNFINISHED_PREFIX.length() - ValueFile.Name.PREFIX.length();
         return Stream.concat(
-                        folder.disk().list(ValueFile.Name.UNFINISHED_PREFIX).stream().map(name -> name.substring(skipped)),
+                        folder.disk().list(ValueFile.Name.UNFINISHED_PREFIX).stream()
+                                .map(name -> name.substring(skipped)),
                         folder.disk().list(ValueFile.Name.PREFIX).stream())
                 .flatMap(name -> Stream.ofNullable(ValueFile.Name.parse(name)))
                 .toList();

@@ -223,7 +223,12 @@ final class Rewriter {
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
         Rewrite.Target target = new Rewrite.Target(
-                folder.disk(), claim.name, claim.values.points(), isOldest, claim.values.horizon(context.catalog()), claim.values.shard().erased());
+                folder.disk(),
+                claim.name,
+                claim.values.points(),
+                isOldest,
+                claim.values.horizon(context.catalog()),
+                claim.values.shard().erased());
         CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();

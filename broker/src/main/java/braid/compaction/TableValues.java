@@ -354,12 +354,15 @@ public record TableValues(Shard shard, int table) {
     /** Returns whether a file that is listed or being made was begun before a stamp. Only one that was begun after an erasure surely lacks its values. */
     boolean hasFileBegunBefore(long stamp) {
         return files().stream().anyMatch(file -> file.name().claim() < stamp)
-                || Arrays.stream(Lane.values()).mapToLong(this::claimOf).anyMatch(claim -> claim != Stamps.NONE && claim < stamp);
+                || Arrays.stream(Lane.values())
+                        .mapToLong(this::claimOf)
+                        .anyMatch(claim -> claim != Stamps.NONE && claim < stamp);
     }
 
     /** Returns whether the files need an erasure's note no more. */
     public boolean arePast(ErasedKeys.Noted erasure, Catalog catalog) {
-        return !hasFileBegunBefore(erasure.stamp()) && (!areKept(catalog) || reach(erasure.key().through()));
+        return !hasFileBegunBefore(erasure.stamp())
+                && (!areKept(catalog) || reach(erasure.key().through()));
     }
 
     /** Returns whether a file is sure not to be listed, now or later. */

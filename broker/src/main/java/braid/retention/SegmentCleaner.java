@@ -70,7 +70,8 @@ public final class SegmentCleaner {
         segments.deleteBefore(loans.first());
         wastedBytes = Math.max(0, segments.retiredBytes() - loans.bytes());
         int oldest = segments.oldestRetired();
-        boolean due = oldest <= Math.max(overdueThrough, segments.evictedThrough()) || wastedBytes > segments.retiredBytes() / WASTE_DIVISOR;
+        boolean due = oldest <= Math.max(overdueThrough, segments.evictedThrough())
+                || wastedBytes > segments.retiredBytes() / WASTE_DIVISOR;
         if (due && oldest != KeptSegments.NONE && !copying) {
             copying = true;
             Futures.whenDone(

@@ -35,7 +35,8 @@ public final class ErasedKeyNotes {
                         present == null ? Registers.Put.ABSENT : present.stamp(),
                         Records.encode(ErasedKey.class, key))))
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
-                        ? Futures.refused(ErrorCode.BUSY, "Shard " + shard.id() + " is noting another erasure of the key.")
+                        ? Futures.refused(
+                                ErrorCode.BUSY, "Shard " + shard.id() + " is noting another erasure of the key.")
                         : CompletableFuture.failedFuture(error));
     }
 

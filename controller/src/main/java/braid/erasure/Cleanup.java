@@ -56,11 +56,12 @@ final class Cleanup {
     /** Takes the next step, and returns whether no node has the values any more. */
     CompletableFuture<Boolean> step() {
         List<ShardEnd> known = checkpoints;
-        return (known == null ? checkpointAll().thenCompose(this::askNodes) : askNodes(known)).whenComplete((isOver, error) -> {
-            if (error != null && Futures.cause(error) instanceof BraidException refusal) {
-                waitingFor = refusal.getMessage();
-            }
-        });
+        return (known == null ? checkpointAll().thenCompose(this::askNodes) : askNodes(known))
+                .whenComplete((isOver, error) -> {
+                    if (error != null && Futures.cause(error) instanceof BraidException refusal) {
+                        waitingFor = refusal.getMessage();
+                    }
+                });
     }
 
     String waitingFor() {
@@ -74,18 +75,26 @@ final class Cleanup {
     private CompletableFuture<List<ShardEnd>> checkpointAll() {
         Leaders leaders = context.leaders();
         List<Integer> shards = context.catalog().shardIds();
-        return Futures.all(shards.stream().map(shard -> leaders.call(new EmptyIntakes(shard))).toList())
+        return Futures.all(shards.stream()
+                        .map(shard -> leaders.call(new EmptyIntakes(shard)))
+                        .toList())
                 .thenCompose(emptied -> Futures.all(shards.stream()
-                        .map(shard -> leaders.call(new CheckpointErasures(shard)).thenApply(at -> new ShardEnd(shard, at.stamp())))
+                        .map(shard -> leaders.call(new CheckpointErasures(shard))
+                                .thenApply(at -> new ShardEnd(shard, at.stamp())))
                         .toList()))
                 .thenApply(all -> checkpoints = all);
     }
 
     private CompletableFuture<Boolean> askNodes(List<ShardEnd> known) {
-        List<Integer> nodes = context.catalog().members().stream().map(Schema.Member::node).sorted().toList();
-        CleanNode request = new CleanNode(id, erasures.stream().map(Erasure::table).distinct().toList(), known, !spells.isEmpty());
+        List<Integer> nodes = context.catalog().members().stream()
+                .map(Schema.Member::node)
+                .sorted()
+                .toList();
+        CleanNode request = new CleanNode(
+                id, erasures.stream().map(Erasure::table).distinct().toList(), known, !spells.isEmpty());
         return Futures.all(nodes.stream()
-                        .map(node -> Futures.within(context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))
+                        .map(node -> Futures.within(
+                                context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))
                         .toList())
                 .thenApply(answers -> judge(nodes, answers));
     }

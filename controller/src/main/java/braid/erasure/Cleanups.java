@@ -49,7 +49,9 @@ final class Cleanups {
                     .filter(this::cannotBeRepeated)
                     .forEach(erasure -> draft.remove(Erasure.UNFINISHED, erasure.name())));
         }
-        List<Erasure> due = unfinished.stream().filter(erasure -> !erasure.isInterrupted(catalog)).toList();
+        List<Erasure> due = unfinished.stream()
+                .filter(erasure -> !erasure.isInterrupted(catalog))
+                .toList();
         if (present != null && Collections.disjoint(Set.copyOf(due), present.erasures)) {
             present = null;
         }
@@ -63,9 +65,10 @@ final class Cleanups {
         Cleanup cleanup = present;
         return cleanup == null
                 ? CompletableFuture.completedFuture(false)
-                : cleanup.step().thenCompose(isOver -> isOver
-                        ? editor.edit(draft -> finish(draft, cleanup.erasures))
-                        : CompletableFuture.completedFuture(new Done()));
+                : cleanup.step()
+                        .thenCompose(isOver -> isOver
+                                ? editor.edit(draft -> finish(draft, cleanup.erasures))
+                                : CompletableFuture.completedFuture(new Done()));
     }
 
     private boolean cannotBeRepeated(Erasure erasure) {
@@ -74,7 +77,8 @@ final class Cleanups {
 
     private void finish(Draft draft, List<Erasure> cleaned) {
         List<Erasure> ended = cleaned.stream()
-                .filter(erasure -> erasure.equals(catalog.get(Erasure.UNFINISHED, erasure.name())) && !erasure.isInterrupted(catalog))
+                .filter(erasure -> erasure.equals(catalog.get(Erasure.UNFINISHED, erasure.name()))
+                        && !erasure.isInterrupted(catalog))
                 .toList();
         catalog.all(Erasure.FINISHED, "").stream()
                 .sorted(Comparator.comparingLong(Erasure::erasedAtMillis).reversed())
@@ -82,7 +86,11 @@ final class Cleanups {
                 .forEach(old -> draft.remove(Erasure.FINISHED, old.name()));
         for (Erasure erasure : ended) {
             draft.remove(Erasure.UNFINISHED, erasure.name());
-            draft.put(Erasure.FINISHED, erasure.name(), erasure.finishedAt(Math.max(erasure.askedAtMillis(), context.clock().millis())));
+            draft.put(
+                    Erasure.FINISHED,
+                    erasure.name(),
+                    erasure.finishedAt(
+                            Math.max(erasure.askedAtMillis(), context.clock().millis())));
         }
     }
 }

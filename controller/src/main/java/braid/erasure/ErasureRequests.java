@@ -55,11 +55,15 @@ final class ErasureRequests {
     void start() {
         editor.serve(PlanErasure.class, asked -> catalog.refresh().thenCompose(fresh -> plan(asked)));
         editor.serve(Erase.class, asked -> catalog.refresh().thenCompose(fresh -> erase(asked)));
-        editor.serve(ReadErasure.class, asked -> catalog.refresh().thenApply(fresh -> statusOf(nameOf(table(asked.table(), asked.key()), asked.key()))));
+        editor.serve(
+                ReadErasure.class,
+                asked -> catalog.refresh()
+                        .thenApply(fresh -> statusOf(nameOf(table(asked.table(), asked.key()), asked.key()))));
     }
 
     static BraidException outdated() {
-        return new BraidException(ErrorCode.FENCED, "The cluster has changed since the erasure was planned. Ask for it again.");
+        return new BraidException(
+                ErrorCode.FENCED, "The cluster has changed since the erasure was planned. Ask for it again.");
     }
 
     private CompletableFuture<ErasurePlan> plan(PlanErasure asked) {
@@ -68,7 +72,9 @@ final class ErasureRequests {
         return context.leaders()
                 .acrossMoves(map -> Futures.all(holders(map, feed, asked.key()).stream()
                         .map(range -> range.isOpen()
-                                ? context.leaders().call(new Close(range.shard(), Stamps.NONE)).thenApply(end -> new ShardEnd(range.shard(), end.stamp()))
+                                ? context.leaders()
+                                        .call(new Close(range.shard(), Stamps.NONE))
+                                        .thenApply(end -> new ShardEnd(range.shard(), end.stamp()))
                                 : CompletableFuture.completedFuture(new ShardEnd(range.shard(), range.until())))
                         .toList()))
                 .thenApply(ends -> new ErasurePlan(feed.identity(), recoveries, ends));
@@ -88,14 +94,28 @@ final class ErasureRequests {
             if (end == null || end <= Stamps.NONE) {
                 throw outdated();
             }
-            notes.add(new NoteErasure(range.shard(), new ErasedKey(table.id(), partition, digest, end), range.isOpen(), asked.plan().recoveries()));
+            notes.add(new NoteErasure(
+                    range.shard(),
+                    new ErasedKey(table.id(), partition, digest, end),
+                    range.isOpen(),
+                    asked.plan().recoveries()));
         }
         long through = notes.stream().mapToLong(note -> note.key().through()).reduce(Stamps.NONE, Math::max);
-        return Futures.all(notes.stream().map(note -> context.leaders().call(note)).toList())
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(Futures.isRefusal(error, ErrorCode.MOVED) ? outdated() : error))
+        return Futures.all(
+                        notes.stream().map(note -> context.leaders().call(note)).toList())
+                .exceptionallyCompose(error ->
+                        CompletableFuture.failedFuture(Futures.isRefusal(error, ErrorCode.MOVED) ? outdated() : error))
                 .thenCompose(noted -> editor.edit(draft -> {
                     tableOf(asked);
-                    putOnRecord(draft, new Erasure(table.id(), digest, through, asked.plan().recoveries(), context.clock().millis(), 0));
+                    putOnRecord(
+                            draft,
+                            new Erasure(
+                                    table.id(),
+                                    digest,
+                                    through,
+                                    asked.plan().recoveries(),
+                                    context.clock().millis(),
+                                    0));
                 }))
                 .thenApply(done -> statusOf(digest.nameIn(table.id())));
     }
@@ -112,7 +132,9 @@ final class ErasureRequests {
         if (unfinished.stream().filter(each -> !each.isInterrupted(catalog)).count() >= MOST_UNFINISHED) {
             throw new BraidException(
                     ErrorCode.BUSY,
-                    ("%d erasures are unfinished, which is the limit. %s".formatted(MOST_UNFINISHED, cleanups.waitingFor())).strip(),
+                    ("%d erasures are unfinished, which is the limit. %s"
+                                    .formatted(MOST_UNFINISHED, cleanups.waitingFor()))
+                            .strip(),
                     1_000);
         }
     }
@@ -126,7 +148,10 @@ final class ErasureRequests {
                 ? ErasureState.ERASED
                 : erasure.isInterrupted(catalog) ? ErasureState.INTERRUPTED : ErasureState.ERASING;
         return new ErasureStatus(
-                state, erasure.askedAtMillis(), erasure.erasedAtMillis(), state == ErasureState.ERASING ? cleanups.waitingFor() : "");
+                state,
+                erasure.askedAtMillis(),
+                erasure.erasedAtMillis(),
+                state == ErasureState.ERASING ? cleanups.waitingFor() : "");
     }
 
     private @Nullable Erasure lastOf(String name) {
@@ -151,7 +176,8 @@ final class ErasureRequests {
     private Feed tableOf(Erase asked) {
         Feed feed = table(asked.table(), asked.key());
         if (feed.identity() != asked.plan().identity()) {
-            throw new BraidException(ErrorCode.CONFLICT, "Table '" + feed.name() + "' has just been dropped and made anew.");
+            throw new BraidException(
+                    ErrorCode.CONFLICT, "Table '" + feed.name() + "' has just been dropped and made anew.");
         } else if (asked.plan().recoveries() != catalog.recoveries().size()) {
             throw outdated();
         }
@@ -162,7 +188,8 @@ final class ErasureRequests {
         Arguments.require(key.length() > 0, "The key is empty.");
         Feed feed = catalog.feed(name);
         if (feed == null) {
-            throw new BraidException(ErrorCode.NOT_FOUND, "There is no table named '" + name + "'. See 'braid table list'.");
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND, "There is no table named '" + name + "'. See 'braid table list'.");
         }
         Arguments.require(feed.isTable(), "'%s' is a feed. Erase the key in each of its tables.", name);
         return feed;

@@ -50,14 +50,20 @@ final class NodeCleaner {
     private CompletableFuture<NodeCleanness> clean(CleanNode request) {
         Map<Integer, Long> checkpoints = new HashMap<>();
         request.checkpoints().forEach(end -> checkpoints.put(end.shard(), end.stamp()));
-        List<Shard> replicas = shards.all().stream().filter(shard -> shard.id() != Catalog.SHARD).toList();
+        List<Shard> replicas = shards.all().stream()
+                .filter(shard -> shard.id() != Catalog.SHARD)
+                .toList();
         String obstacle = obstacleToPurge(replicas, checkpoints);
         if (!obstacle.isEmpty()) {
             purge = null;
             return CompletableFuture.completedFuture(new NodeCleanness(obstacle, 0));
         }
         if (purge == null || purge.cleanup != request.cleanup() || !purge.replicas.equals(replicas)) {
-            purge = new Purge(request.cleanup(), replicas, context.loop().random().nextLong(), shards.replicas().purgeJournalWhole());
+            purge = new Purge(
+                    request.cleanup(),
+                    replicas,
+                    context.loop().random().nextLong(),
+                    shards.replicas().purgeJournalWhole());
             isPurged = false;
         }
         isPurged |= purge.isDone.getAsBoolean();
@@ -66,14 +72,20 @@ final class NodeCleaner {
             long through = checkpoints.values().stream().reduce(Stamps.NONE, Math::max);
             request.tables().forEach(table -> buffers.drop(table, through));
         }
-        long spell = purge.id + replicas.stream().mapToLong(shard -> shard.logs().history().eraser().copiedParts()).sum();
+        long spell = purge.id
+                + replicas.stream()
+                        .mapToLong(shard -> shard.logs().history().eraser().copiedParts())
+                        .sum();
         List<CompletableFuture<String>> obstacles = new ArrayList<>();
-        replicas.forEach(shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
-        obstacles.add(values.remain(request.tables(), checkpoints).thenApply(any -> any ? "has latest values to rewrite" : ""));
+        replicas.forEach(
+                shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
+        obstacles.add(values.remain(request.tables(), checkpoints)
+                .thenApply(any -> any ? "has latest values to rewrite" : ""));
         obstacles.add(strayHistory());
         obstacles.add(CompletableFuture.completedFuture(isPurged ? "" : "is clearing its journal"));
         return Futures.all(obstacles)
-                .thenApply(all -> new NodeCleanness(all.stream().filter(each -> !each.isEmpty()).findFirst().orElse(""), spell));
+                .thenApply(all -> new NodeCleanness(
+                        all.stream().filter(each -> !each.isEmpty()).findFirst().orElse(""), spell));
     }
 
     /** Shards are numbered as they begin. One that has begun since the checkpoints has got no erased value, and an older one is retired. */
@@ -101,7 +113,8 @@ final class NodeCleaner {
                         .filesLeft(checkpoint)
                         .thenApply(files -> files == 0
                                 ? ""
-                                : "has %s of shard %d to go through".formatted(Words.count(files, "history file"), shard.id()));
+                                : "has %s of shard %d to go through"
+                                        .formatted(Words.count(files, "history file"), shard.id()));
     }
 
     private CompletableFuture<String> strayHistory() {

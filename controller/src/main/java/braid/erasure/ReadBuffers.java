@@ -18,7 +18,9 @@ public final class ReadBuffers {
     public long dropsOf(Feed feed) {
         return dropsByTable.isEmpty()
                 ? 0
-                : feed.tables().stream().mapToLong(table -> dropsByTable.getOrDefault(table.id(), 0L)).sum();
+                : feed.tables().stream()
+                        .mapToLong(table -> dropsByTable.getOrDefault(table.id(), 0L))
+                        .sum();
     }
 
     void drop(int table, long throughStamp) {

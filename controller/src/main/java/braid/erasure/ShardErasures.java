@@ -66,7 +66,10 @@ final class ShardErasures {
     /** Whatever the request says, it reaches no change that is saved after it was planned. */
     private CompletableFuture<Done> note(Shard shard, NoteErasure request) {
         if (catalog.wasRecoveredSince(request.recoveries(), shard.id())
-                || request.key().through() > Math.max(shard.closedStamp(), shard.span().hasEnded() ? shard.span().end() : Stamps.NONE)) {
+                || request.key().through()
+                        > Math.max(
+                                shard.closedStamp(),
+                                shard.span().hasEnded() ? shard.span().end() : Stamps.NONE)) {
             throw ErasureRequests.outdated();
         }
         return ErasedKeyNotes.note(shard, request.key()).thenApply(stamp -> {
@@ -78,7 +81,9 @@ final class ShardErasures {
     }
 
     private CompletableFuture<Done> emptyIntakes(Shard shard, EmptyIntakes request) {
-        return shard.closeForRecord().thenCompose(present -> TrimNotices.tellIntakes(context, shard)).thenApply(all -> new Done());
+        return shard.closeForRecord()
+                .thenCompose(present -> TrimNotices.tellIntakes(context, shard))
+                .thenApply(all -> new Done());
     }
 
     /** The first entry shows that this leader has every note. */
@@ -88,8 +93,8 @@ final class ShardErasures {
                         present -> {
                             long openStart = shard.logs().history().latest().openStart();
                             ErasedKeys erased = shard.erased();
-                            return shard.submit(new Command.Seal(
-                                    erased.through() > openStart && shard.logs().hasChangedAfter(erased.partitions(), openStart)));
+                            return shard.submit(new Command.Seal(erased.through() > openStart
+                                    && shard.logs().hasChangedAfter(erased.partitions(), openStart)));
                         },
                         context.loop())
                 .thenApply(Stamped::new);

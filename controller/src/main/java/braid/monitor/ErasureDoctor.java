@@ -22,10 +22,13 @@ final class ErasureDoctor {
         Map<Integer, List<Erasure>> byTable = new TreeMap<>();
         for (Erasure erasure : catalog.all(Erasure.UNFINISHED, "")) {
             if (erasure.isInterrupted(catalog) || nowMillis - erasure.askedAtMillis() > OVERDUE_MILLIS) {
-                byTable.computeIfAbsent(erasure.table(), first -> new ArrayList<>()).add(erasure);
+                byTable.computeIfAbsent(erasure.table(), first -> new ArrayList<>())
+                        .add(erasure);
             }
         }
-        return byTable.values().stream().map(erasures -> findingOf(erasures, catalog, nowMillis)).toList();
+        return byTable.values().stream()
+                .map(erasures -> findingOf(erasures, catalog, nowMillis))
+                .toList();
     }
 
     private static Finding findingOf(List<Erasure> erasures, Catalog catalog, long nowMillis) {
@@ -39,7 +42,9 @@ final class ErasureDoctor {
                 "Erased values of %s may still be on a disk. The oldest erasure was asked for %s ago."
                         .formatted(Words.count(erasures.size(), "key"), Phrases.time(nowMillis - askedAt)),
                 erasures.stream().anyMatch(erasure -> erasure.isInterrupted(catalog))
-                        ? "A restore or a recovery came in between. Repeat 'braid erase %s KEY --force' for each key that was erased in that time.".formatted(name)
-                        : "'braid erase %s KEY' says what it waits for. Start or remove the nodes that are down.".formatted(name));
+                        ? "A restore or a recovery came in between. Repeat 'braid erase %s KEY --force' for each key that was erased in that time."
+                                .formatted(name)
+                        : "'braid erase %s KEY' says what it waits for. Start or remove the nodes that are down."
+                                .formatted(name));
     }
 }

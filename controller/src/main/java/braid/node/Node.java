@@ -122,10 +122,7 @@ public final class Node {
         deliveries = new Deliveries(context);
         TopicService.start(context, shards, proxy, reach, deliveries);
         Subscriptions subscriptions = new Subscriptions(
-                        context,
-                        outgoingSubscriptions,
-                        incomingSubscriptions,
-                        new Mergers(context, incomingSubscriptions));
+                context, outgoingSubscriptions, incomingSubscriptions, new Mergers(context, incomingSubscriptions));
         subscriptions.start();
         RelayAssigner.start(context, router);
         upkeep.start(shards);

@@ -1,9 +1,5 @@
 package braid.access;
 
-import braid.protocol.ErasureProtocol.ErasureState;
-import braid.protocol.ErasureProtocol.ErasurePlan;
-import braid.protocol.ErasureProtocol.Erase;
-import braid.protocol.ErasureProtocol.PlanErasure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +23,10 @@ import braid.model.TableRetention;
 import braid.model.Token;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.Stalled;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.ErasurePlan;
+import braid.protocol.ErasureProtocol.ErasureState;
+import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.GroupTicket;

@@ -28,7 +28,8 @@ public final class ErasedKeys {
         this.all = all;
         this.asOf = asOf;
         all.forEach(noted -> throughByName.put(new Name(noted.key.table(), noted.key.digest()), noted.key.through()));
-        this.partitions = PartitionSet.union(all.stream().map(noted -> noted.key.partitions()).toList());
+        this.partitions = PartitionSet.union(
+                all.stream().map(noted -> noted.key.partitions()).toList());
         this.through = all.stream().mapToLong(noted -> noted.key.through()).reduce(Stamps.NONE, Math::max);
     }
 
@@ -121,7 +122,9 @@ public final class ErasedKeys {
         return all.isEmpty()
                 ? pieces
                 : pieces.stream()
-                        .map(piece -> piece.stamp() <= erasedThrough ? piece : Objects.requireNonNullElse(eraseIn(piece), piece))
+                        .map(piece -> piece.stamp() <= erasedThrough
+                                ? piece
+                                : Objects.requireNonNullElse(eraseIn(piece), piece))
                         .toList();
     }
 }

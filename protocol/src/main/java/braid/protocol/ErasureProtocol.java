@@ -34,7 +34,8 @@ public final class ErasureProtocol implements Vocabulary.Protocol {
      * @param waitingFor what holds it up, as far as that is known
      */
     @Tag(1914)
-    public record ErasureStatus(ErasureState state, long askedAtMillis, long erasedAtMillis, String waitingFor) implements Message {}
+    public record ErasureStatus(ErasureState state, long askedAtMillis, long erasedAtMillis, String waitingFor)
+            implements Message {}
 
     public enum ErasureState {
         /** None is on record. */

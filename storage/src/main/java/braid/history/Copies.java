@@ -127,11 +127,11 @@ public final class Copies {
         return onWriter(() -> writer.receive(outline, part, bytes))
                 .whenComplete((sound, error) -> history.eraser().onCopying(outline.start()))
                 .thenAccept(sound -> {
-            if (!sound) {
-                throw new BraidException(
-                        ErrorCode.UNAVAILABLE, "A part of shard " + shard + "'s history arrived damaged.");
-            }
-        });
+                    if (!sound) {
+                        throw new BraidException(
+                                ErrorCode.UNAVAILABLE, "A part of shard " + shard + "'s history arrived damaged.");
+                    }
+                });
     }
 
     /** Makes a file durable once all its parts are here. One that had ended here before keeps its own time. */

@@ -65,7 +65,11 @@ public final class FileRewriter {
                     draftedStart = due.file.start();
                     Futures.whenDone(
                             archive.loop(),
-                            rewrite(due.file, PartitionSet.ofTables(trims.only(table -> trims.of(table) >= due.file.end()).tables()), ErasedKeys.NONE),
+                            rewrite(
+                                    due.file,
+                                    PartitionSet.ofTables(trims.only(table -> trims.of(table) >= due.file.end())
+                                            .tables()),
+                                    ErasedKeys.NONE),
                             replaced -> {
                                 busy = false;
                                 if (replaced) {
@@ -92,7 +96,8 @@ public final class FileRewriter {
         return history.guarded(view -> isRetained(file)
                         ? archive.rewriter().submit(() -> holds(file, erased))
                         : CompletableFuture.completedFuture(true))
-                .thenCompose(holds -> holds ? rewrite(file, PartitionSet.NONE, erased) : CompletableFuture.completedFuture(true))
+                .thenCompose(holds ->
+                        holds ? rewrite(file, PartitionSet.NONE, erased) : CompletableFuture.completedFuture(true))
                 .whenComplete((isErased, error) -> busy = false);
     }
 
@@ -168,7 +173,10 @@ public final class FileRewriter {
         long windows = summary.windowsOf(erased.partitions(), new Visits());
         return IntStream.range(0, summary.ends().length)
                 .filter(index -> (windows >>> index & 1) != 0 && summary.after(index) < erased.through())
-                .anyMatch(index -> read(file, old -> old.window(summary.offsets()[index], summary.after(index)).holds(old, erased)));
+                .anyMatch(index -> read(
+                        file,
+                        old -> old.window(summary.offsets()[index], summary.after(index))
+                                .holds(old, erased)));
     }
 
     /** Writes and syncs the new file, and returns its summary, or nothing if there is no room. Runs on a worker. */

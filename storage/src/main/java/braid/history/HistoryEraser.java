@@ -67,7 +67,9 @@ public final class HistoryEraser {
             cleanAsOf.clear();
         } else if (!history.isDeleted() && history.isCheckedAtStart()) {
             List<StoredFile> files = checkpointedFiles();
-            cleanAsOf.headMap(files.isEmpty() ? Long.MAX_VALUE : files.get(0).start()).clear();
+            cleanAsOf
+                    .headMap(files.isEmpty() ? Long.MAX_VALUE : files.get(0).start())
+                    .clear();
             cleanThrough = Stamps.NONE;
             for (int i = 0; i < files.size() && isClean(files.get(i), lastNoted); i++) {
                 cleanThrough = files.get(i).end();
@@ -87,8 +89,11 @@ public final class HistoryEraser {
         long firstRetained = history.historyView().starts()[0];
         // A trimmed file stays until the trim is checkpointed, and a draft of one until its rewrite has ended.
         CompletableFuture<Long> trimmed = archive.writer(shard)
-                .submit(() -> writer.list().stream().filter(start -> start < Math.min(stamp, firstRetained)).count());
-        return trimmed.thenApply(count -> unclean + count + (history.rewriter().isDraftingBefore(Math.min(stamp, firstRetained)) ? 1 : 0));
+                .submit(() -> writer.list().stream()
+                        .filter(start -> start < Math.min(stamp, firstRetained))
+                        .count());
+        return trimmed.thenApply(count ->
+                unclean + count + (history.rewriter().isDraftingBefore(Math.min(stamp, firstRetained)) ? 1 : 0));
     }
 
     void onCheckpointed(Manifest manifest) {

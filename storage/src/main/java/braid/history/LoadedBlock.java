@@ -43,7 +43,14 @@ record LoadedBlock(Block block, Bytes stored, List<StoredPiece> pieces, List<Byt
             Piece piece = erased.eraseIn(listed.get(i).head().withBody(kept.get(i)));
             if (piece != null) {
                 Bytes body = piece.body();
-                listed.set(i, new StoredPiece(piece.withBody(Bytes.EMPTY), body.length(), body.checksum(), RecordAddress.NOT_KEPT, 0));
+                listed.set(
+                        i,
+                        new StoredPiece(
+                                piece.withBody(Bytes.EMPTY),
+                                body.length(),
+                                body.checksum(),
+                                RecordAddress.NOT_KEPT,
+                                0));
                 kept.set(i, body);
                 isChanged = true;
             }
@@ -54,7 +61,13 @@ record LoadedBlock(Block block, Bytes stored, List<StoredPiece> pieces, List<Byt
         ByteWriter list = new ByteWriter(stored.length());
         listed.forEach(piece -> piece.atHome().writeTo(list));
         return new LoadedBlock(
-                new Block(list.size(), list.view().checksum(), null, Bytes.lengthOf(kept), block.highestTime(), block.entries()),
+                new Block(
+                        list.size(),
+                        list.view().checksum(),
+                        null,
+                        Bytes.lengthOf(kept),
+                        block.highestTime(),
+                        block.entries()),
                 list.view(),
                 listed,
                 kept);
@@ -77,7 +90,8 @@ record LoadedBlock(Block block, Bytes stored, List<StoredPiece> pieces, List<Byt
                 Bytes changes = log.readSized();
                 out.writeSized(Objects.requireNonNullElse(erased.eraseIn(entry.partition(), stamp, changes), changes));
             }
-            entries.add(new Entry(entry.partition(), entry.lastStamp(), entry.lastSequence(), entry.changes(), out.size() - start));
+            entries.add(new Entry(
+                    entry.partition(), entry.lastStamp(), entry.lastSequence(), entry.changes(), out.size() - start));
         }
         if (out.view().equals(Bytes.of(raw))) {
             return null;

@@ -90,7 +90,8 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
                 List<StoredPiece> pieces = piecesIn(block, stored, at).stream()
                         .filter(piece -> erased.mayCoverSomeOf(piece.head()))
                         .toList();
-                if (new LoadedBlock(block, stored, pieces, Bodies.load(file, pieces)).without(erased, directory.after()) != null) {
+                if (new LoadedBlock(block, stored, pieces, Bodies.load(file, pieces)).without(erased, directory.after())
+                        != null) {
                     return true;
                 }
             }
@@ -123,7 +124,8 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
         return filling;
     }
 
-    private Bytes readWhole(HistoryFile file, boolean dropAddresses, PartitionSet leftOut, ErasedKeys erased) throws IOException {
+    private Bytes readWhole(HistoryFile file, boolean dropAddresses, PartitionSet leftOut, ErasedKeys erased)
+            throws IOException {
         List<PartitionSet> removed = new ArrayList<>(List.of(directory.removed()));
         List<Bytes> parts = new ArrayList<>();
         List<Block> blocks = new ArrayList<>();
@@ -141,7 +143,8 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
                 pieces.forEach(piece -> piece.atHome().writeTo(list));
                 stored = list.view();
             }
-            LoadedBlock whole = new LoadedBlock(block.withChecksum(stored.checksum()), stored, pieces, Bodies.load(file, pieces));
+            LoadedBlock whole =
+                    new LoadedBlock(block.withChecksum(stored.checksum()), stored, pieces, Bodies.load(file, pieces));
             LoadedBlock kept = Objects.requireNonNullElse(whole.without(erased, directory.after()), whole);
             blocks.add(kept.block());
             parts.add(kept.stored());

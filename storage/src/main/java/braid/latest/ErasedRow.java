@@ -33,7 +33,8 @@ final class ErasedRow extends Rows {
     /** Returns the present row of a source, or what stands in its place if it is erased. */
     static Rows orElse(Rows row, ErasedKeys erased) {
         return erased.mayCover(row.partition, row.stamp)
-                        && erased.covers(row.partition, row.stamp, new Bytes(row.keyArray, row.keyOffset, row.keyLength))
+                        && erased.covers(
+                                row.partition, row.stamp, new Bytes(row.keyArray, row.keyOffset, row.keyLength))
                 ? new ErasedRow(row)
                 : row;
     }

@@ -30,7 +30,13 @@ public final class Rewrite {
      *
      * @param isOldest whether no file of the table comes before it, so that a delete has nothing to hide there
      */
-    public record Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest, Horizon horizon, ErasedKeys erased) {
+    public record Target(
+            Disk disk,
+            ValueFile.Name name,
+            SnapshotPoints points,
+            boolean isOldest,
+            Horizon horizon,
+            ErasedKeys erased) {
         public Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest) {
             this(disk, name, points, isOldest, Horizon.OF_SNAPSHOTS, ErasedKeys.NONE);
         }

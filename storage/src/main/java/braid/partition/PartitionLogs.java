@@ -88,7 +88,8 @@ public final class PartitionLogs {
             // A rewrite or a copy may come in the midst of the read.
             long cleanThrough = history.eraser().cleanThrough();
             return history.read(partitions, after, through, maxBytes)
-                    .thenApply(found -> slice(found, Math.min(cleanThrough, history.eraser().cleanThrough())));
+                    .thenApply(found ->
+                            slice(found, Math.min(cleanThrough, history.eraser().cleanThrough())));
         }
         RunCollector collector = new RunCollector(through, maxBytes);
         live.read(partitions, after, collector);

@@ -226,8 +226,8 @@ final class SnapshotScanTest {
         List<Put> rows = new ArrayList<>();
         ChangeFormat change = new ChangeFormat();
         for (Position at = after; at != null; ) {
-            SnapshotScan.Found found =
-                    scan.read(new SnapshotScan.Query(files, at, PartitionIds.END, List.of()), bytesARead, ErasedKeys.NONE);
+            SnapshotScan.Found found = scan.read(
+                    new SnapshotScan.Query(files, at, PartitionIds.END, List.of()), bytesARead, ErasedKeys.NONE);
             for (Run run : Piece.runsOf(found.pieces())) {
                 change.read(run.changes().reader());
                 rows.add(new Put(

@@ -130,14 +130,16 @@ final class AdminRoutes {
         Optional<String> text = body.optionalText("key");
         Optional<String> base64 = body.optionalText("key_base64");
         Arguments.require(text.isPresent() != base64.isPresent(), "Give either \"key\" or \"key_base64\".");
-        Arguments.require(text.map(UTF_8.newEncoder()::canEncode).orElse(true), "The key has half of a surrogate pair.");
+        Arguments.require(
+                text.map(UTF_8.newEncoder()::canEncode).orElse(true), "The key has half of a surrogate pair.");
         Bytes key = text.map(Bytes::utf8).orElseGet(() -> ErasureView.keyOfBase64(base64.orElseThrow()));
         boolean force = body.flag("force");
         String table = exchange.name();
         Admin admin = admin(exchange);
         exchange.reply(
                 OK,
-                (force ? admin.erase(table, key) : admin.erasureOf(table, key)).thenApply(status -> ErasureView.of(table, force, status)));
+                (force ? admin.erase(table, key) : admin.erasureOf(table, key))
+                        .thenApply(status -> ErasureView.of(table, force, status)));
     }
 
     private static RetentionChoice retention(Body body) {

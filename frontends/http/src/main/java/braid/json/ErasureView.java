@@ -1,6 +1,5 @@
 package braid.json;
 
-import braid.client.Admin;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.ErasureProtocol.ErasureStatus;
@@ -8,7 +7,6 @@ import braid.wire.Bytes;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** How far a key's last erasure has come. With {@code applied}, that is the one which was just asked for. */

@@ -14,10 +14,16 @@ final class TableRoutesTest extends FrontendFixture {
         curl.post(path, "{\"force\": true}").isRefusal(400, ErrorCode.INVALID_ARGUMENT, "key_base64");
         curl.post(path, "{\"key_base64\": \"?\"}").isRefusal(400, ErrorCode.INVALID_ARGUMENT, "base64");
 
-        assertThat(curl.post(path, "{\"key\": \"ada\"}").ok().get("state").asText()).isEqualTo("none");
+        assertThat(curl.post(path, "{\"key\": \"ada\"}").ok().get("state").asText())
+                .isEqualTo("none");
         assertThat(curl.get(changes + "?until_now=true").ok().toString()).contains("Turin");
-        assertThat(curl.post(path, "{\"key_base64\": \"YWRh\", \"force\": true}").ok().get("state").asText()).isEqualTo("erasing");
-        assertThat(curl.post(path, "{\"key\": \"ada\"}").ok().get("state").asText()).startsWith("eras");
+        assertThat(curl.post(path, "{\"key_base64\": \"YWRh\", \"force\": true}")
+                        .ok()
+                        .get("state")
+                        .asText())
+                .isEqualTo("erasing");
+        assertThat(curl.post(path, "{\"key\": \"ada\"}").ok().get("state").asText())
+                .startsWith("eras");
     }
 
     @Test

@@ -9,7 +9,6 @@ import braid.protocol.ErasureProtocol.ErasureStatus;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.Base64;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,7 +43,8 @@ final class EraseCommand extends ClientCommand {
     @Override
     void run(BraidClient client) throws IOException {
         Bytes bytes = isBase64 ? ErasureView.keyOfBase64(key) : Bytes.utf8(key);
-        ErasureStatus status = client.await(force ? client.admin().erase(table, bytes) : client.admin().erasureOf(table, bytes));
+        ErasureStatus status = client.await(
+                force ? client.admin().erase(table, bytes) : client.admin().erasureOf(table, bytes));
         if (waits) {
             status = awaitEnd(client, bytes, status);
         }
@@ -59,7 +59,8 @@ final class EraseCommand extends ClientCommand {
         WaitNotice notice = new WaitNotice(terminal().err());
         ErasureStatus status = first;
         while (status.state() == ErasureState.ERASING) {
-            notice.update(status.waitingFor().isEmpty() ? null : new BraidException(ErrorCode.BUSY, status.waitingFor()));
+            notice.update(
+                    status.waitingFor().isEmpty() ? null : new BraidException(ErrorCode.BUSY, status.waitingFor()));
             try {
                 Thread.sleep(POLL_MILLIS);
             } catch (InterruptedException e) {
@@ -78,10 +79,13 @@ final class EraseCommand extends ClientCommand {
             case NONE -> "No erasure of this key is on record.";
             case ERASING ->
                 ("Erasing the values from before %s. Some disks still have them. %s"
-                        .formatted(view.askedAt(), Objects.requireNonNullElse(view.waitingFor(), ""))).strip();
-            case ERASED -> "Erased: since %s no node has a value from before %s.".formatted(view.erasedAt(), view.askedAt());
+                                .formatted(view.askedAt(), Objects.requireNonNullElse(view.waitingFor(), "")))
+                        .strip();
+            case ERASED ->
+                "Erased: since %s no node has a value from before %s.".formatted(view.erasedAt(), view.askedAt());
             case INTERRUPTED ->
-                "A restore or a forced recovery has interrupted the erasure of %s. Repeat it with --force.".formatted(view.askedAt());
+                "A restore or a forced recovery has interrupted the erasure of %s. Repeat it with --force."
+                        .formatted(view.askedAt());
         };
     }
 }

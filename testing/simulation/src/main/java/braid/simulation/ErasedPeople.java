@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -61,6 +60,7 @@ final class ErasedPeople implements Readers {
         final String key;
         final List<Sent> owed;
         final boolean precedesLoss;
+
         @Nullable
         ErasureStatus answer;
 
@@ -96,7 +96,9 @@ final class ErasedPeople implements Readers {
         this.log = log;
         this.client = cluster.client(cluster.newHost("people"));
         this.admin = cluster.operator.admin().unaligned();
-        this.table = cluster.world.await(admin.createTable(NAME, cluster.pick(List.of(1, 6)))).id();
+        this.table = cluster.world
+                .await(admin.createTable(NAME, cluster.pick(List.of(1, 6))))
+                .id();
         this.keepsValues = cluster.random().nextBoolean();
         if (keepsValues) {
             cluster.world.await(admin.keepLatest(NAME));
@@ -129,7 +131,8 @@ final class ErasedPeople implements Readers {
         if (keepsValues && !settled) {
             Futures.whenDone(
                     cluster.operatorHost.loop(),
-                    cluster.operator.openReader(ReadOptions.feed(NAME).wholeFeed().from(Start.snapshot())),
+                    cluster.operator.openReader(
+                            ReadOptions.feed(NAME).wholeFeed().from(Start.snapshot())),
                     Reader::close,
                     refusal -> {});
         }
@@ -183,9 +186,14 @@ final class ErasedPeople implements Readers {
     @Override
     public String toString() {
         return "unfinished: " + unfinished() + ", "
-                + cluster.world.await(admin.erasureOf(NAME, Bytes.utf8(orders.stream()
-                        .filter(order -> unfinished().stream().anyMatch(erasure -> erasure.name().equals(nameOf(order))))
-                        .map(order -> order.key).findFirst().orElse(KEYS.get(0)))));
+                + cluster.world.await(admin.erasureOf(
+                        NAME,
+                        Bytes.utf8(orders.stream()
+                                .filter(order -> unfinished().stream()
+                                        .anyMatch(erasure -> erasure.name().equals(nameOf(order))))
+                                .map(order -> order.key)
+                                .findFirst()
+                                .orElse(KEYS.get(0)))));
     }
 
     private void verify(Sent write, int number, List<Change> history, List<Change> rows) {
@@ -193,19 +201,23 @@ final class ErasedPeople implements Readers {
             return;
         }
         Saved saved = write.outcome.join();
-        boolean isKept = orders.stream().noneMatch(order -> order.key.equals(write.key) && number < order.sentBeforeEnd);
+        boolean isKept =
+                orders.stream().noneMatch(order -> order.key.equals(write.key) && number < order.sentBeforeEnd);
         Optional<Change> found = history.stream()
                 .filter(change -> change.partition() == saved.partition() && change.sequence() == saved.sequence())
                 .findAny();
         check(found.isPresent() || cluster.plan.trims(), "A change has left its position", write);
         found.ifPresent(change -> check(
-                change.keyText().equals(write.key) && change.stamp() == saved.stamp() && (isOf(write, change) || (!isKept && change.isDelete())),
+                change.keyText().equals(write.key)
+                        && change.stamp() == saved.stamp()
+                        && (isOf(write, change) || (!isKept && change.isDelete())),
                 "An erasure has changed what it must not",
                 write,
                 change));
         if (isKept && keepsValues && cluster.history.loss() == null) {
             check(
-                    rows.stream().anyMatch(row -> row.keyText().equals(write.key) && row.sequence() >= saved.sequence()),
+                    rows.stream()
+                            .anyMatch(row -> row.keyText().equals(write.key) && row.sequence() >= saved.sequence()),
                     "A snapshot lacks a key that was written after its erasure",
                     write);
         }
@@ -225,7 +237,10 @@ final class ErasedPeople implements Readers {
     private void write(String key) {
         String mark = cluster.world.noise(16);
         Bytes value = Bytes.utf8(mark + "-".repeat(cluster.pick(List.of(0, 100, 700))));
-        sent.add(new Sent(key, mark, client.writer().put(NAME, Bytes.utf8(key), value, List.of(new Header("mark", Bytes.utf8(mark))))));
+        sent.add(new Sent(
+                key,
+                mark,
+                client.writer().put(NAME, Bytes.utf8(key), value, List.of(new Header("mark", Bytes.utf8(mark))))));
     }
 
     private void erase(String key) {
@@ -233,7 +248,9 @@ final class ErasedPeople implements Readers {
         Order order = new Order(
                 key,
                 sent.stream()
-                        .filter(write -> write.key.equals(key) && write.outcome.isDone() && !write.outcome.isCompletedExceptionally())
+                        .filter(write -> write.key.equals(key)
+                                && write.outcome.isDone()
+                                && !write.outcome.isCompletedExceptionally())
                         .toList(),
                 !settled);
         orders.add(order);
@@ -245,7 +262,10 @@ final class ErasedPeople implements Readers {
                     order.sentBeforeEnd = sent.size();
                 },
                 refusal -> {
-                    check(order.precedesLoss && (refusal.isRetryable() || refusal.code() == ErrorCode.FENCED), "An erasure was refused", refusal);
+                    check(
+                            order.precedesLoss && (refusal.isRetryable() || refusal.code() == ErrorCode.FENCED),
+                            "An erasure was refused",
+                            refusal);
                     order.sentBeforeEnd = sent.size();
                 });
     }
@@ -288,11 +308,12 @@ final class ErasedPeople implements Readers {
     private void searchDisk(SimNode node, Order order) {
         Life life = lives.get(node.id());
         if (life != null && cluster.world.nowMicros() - life.sinceMicros >= SETTLED_MICROS) {
-            StoredText.on(node.host.disk()).forEach((name, text) -> order.owed.forEach(write -> check(
-                    name.contains("lost") || !text.contains(write.mark),
-                    "An erasure is called finished, but a file has its value",
-                    node.name() + "/" + name,
-                    write)));
+            StoredText.on(node.host.disk())
+                    .forEach((name, text) -> order.owed.forEach(write -> check(
+                            name.contains("lost") || !text.contains(write.mark),
+                            "An erasure is called finished, but a file has its value",
+                            node.name() + "/" + name,
+                            write)));
         }
     }
 
@@ -301,7 +322,8 @@ final class ErasedPeople implements Readers {
     }
 
     private Optional<Catalog> catalog() {
-        return cluster.leaderOf(Catalog.SHARD).map(leader -> leader.node().context().catalog());
+        return cluster.leaderOf(Catalog.SHARD)
+                .map(leader -> leader.node().context().catalog());
     }
 
     private String nameOf(Order order) {
@@ -315,7 +337,8 @@ final class ErasedPeople implements Readers {
     /** A trim may overtake the first attempts. */
     private List<Change> read(Start start) {
         List<Change> changes = new ArrayList<>();
-        try (Reader reader = cluster.world.await(cluster.operator.openReader(ReadOptions.feed(NAME).wholeFeed().from(start).untilNow()))) {
+        try (Reader reader = cluster.world.await(cluster.operator.openReader(
+                ReadOptions.feed(NAME).wholeFeed().from(start).untilNow()))) {
             cluster.await(
                     "a reader of " + NAME,
                     () -> {
@@ -327,7 +350,10 @@ final class ErasedPeople implements Readers {
                     changes::toString);
             return changes;
         } catch (BraidException refusal) {
-            check(refusal.code() == ErrorCode.CURSOR_EXPIRED && cluster.plan.trims(), "A reader of " + NAME + " failed", refusal);
+            check(
+                    refusal.code() == ErrorCode.CURSOR_EXPIRED && cluster.plan.trims(),
+                    "A reader of " + NAME + " failed",
+                    refusal);
             cluster.world.runFor(SETTLED_MICROS);
             return read(start);
         }

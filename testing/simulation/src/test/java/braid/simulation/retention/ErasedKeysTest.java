@@ -69,12 +69,15 @@ class ErasedKeysTest extends Story {
         List<Change> before = read(from(Start.earliest()));
         Cursor inSnapshot = read(from(Start.snapshot())).get(0).cursor();
         put("ada", SECRET);
-        assertThat(filesWith(SECRET)).anyMatch(name -> name.contains("/journal")).anyMatch(name -> name.contains("/latest."));
+        assertThat(filesWith(SECRET))
+                .anyMatch(name -> name.contains("/journal"))
+                .anyMatch(name -> name.contains("/latest."));
         assertThat(filesWith(SECRET)).anyMatch(name -> name.contains(keepsSegments ? "/blocks." : "/history."));
 
         assertThat(erase().state()).isEqualTo(ErasureState.ERASING);
         assertThat(read(from(Start.earliest()))).noneMatch(ErasedKeysTest::hasTheSecret);
-        assertThat(read(from(Start.snapshot()))).noneMatch(change -> change.key().equals(ADA));
+        assertThat(read(from(Start.snapshot())))
+                .noneMatch(change -> change.key().equals(ADA));
         put("ada", "later");
         assertThat(awaitErased()).isLessThan(Duration.ofSeconds(15));
 
@@ -95,7 +98,10 @@ class ErasedKeysTest extends Story {
             assertThat(is.headers()).isEqualTo(was.key().equals(ADA) ? List.of() : was.headers());
         }
         assertThat(after.get(after.size() - 1).valueText()).startsWith("later");
-        assertThat(read(from(Start.snapshot()))).filteredOn(row -> row.key().equals(ADA)).singleElement().matches(row -> !hasTheSecret(row));
+        assertThat(read(from(Start.snapshot())))
+                .filteredOn(row -> row.key().equals(ADA))
+                .singleElement()
+                .matches(row -> !hasTheSecret(row));
     }
 
     @Test
@@ -112,7 +118,9 @@ class ErasedKeysTest extends Story {
         awaitHealth();
         await(() -> node(1).counter("history_repairs_total") > 0);
 
-        assertThat(read(from(Start.earliest()))).extracting(Change::value).isEqualTo(before.stream().map(Change::value).toList());
+        assertThat(read(from(Start.earliest())))
+                .extracting(Change::value)
+                .isEqualTo(before.stream().map(Change::value).toList());
         assertThat(filesWith(SECRET)).isEmpty();
     }
 
@@ -192,7 +200,9 @@ class ErasedKeysTest extends Story {
         awaitErased();
 
         assertThat(filesWith(SECRET)).isEmpty();
-        assertThat(read(from(Start.earliest()))).extracting(Change::value).isEqualTo(before.stream().map(Change::value).toList());
+        assertThat(read(from(Start.earliest())))
+                .extracting(Change::value)
+                .isEqualTo(before.stream().map(Change::value).toList());
     }
 
     @Test
@@ -208,7 +218,9 @@ class ErasedKeysTest extends Story {
 
         assertThat(filesWith(SECRET)).isEmpty();
         assertThat(read(from(Start.earliest()))).noneMatch(ErasedKeysTest::hasTheSecret);
-        assertThat(read(from(Start.snapshot()))).isNotEmpty().noneMatch(row -> row.key().equals(ADA));
+        assertThat(read(from(Start.snapshot())))
+                .isNotEmpty()
+                .noneMatch(row -> row.key().equals(ADA));
     }
 
     @Test
@@ -243,11 +255,17 @@ class ErasedKeysTest extends Story {
     @ValueSource(booleans = {false, true})
     void kafkaConsumersGetTombstonesAtTheSameOffsetsAndIntakesForget(boolean isPinned) {
         start(new Plan(3, 3, Policy.DEFAULT, SMALL), 20, 1);
-        world.await(isPinned ? admin().createPinnedTable(TABLE, 3, Partitioner.ANY) : admin().createTable(TABLE, 20, "", 1));
+        world.await(
+                isPinned
+                        ? admin().createPinnedTable(TABLE, 3, Partitioner.ANY)
+                        : admin().createTable(TABLE, 20, "", 1));
         for (int i = 0; i < 6; i++) {
             HandProducer producer = new HandProducer(cluster, "", i % 3);
-            var batch = producer.numbered(0, 0, HandProducer.record(100 + i, "ada", SECRET), HandProducer.record(7, "bob", OTHER));
-            assertThat(world.await(producer.send(HandProducer.to(TABLE, isPinned ? i % 3 : 0, batch))).errorCode()).isZero();
+            var batch = producer.numbered(
+                    0, 0, HandProducer.record(100 + i, "ada", SECRET), HandProducer.record(7, "bob", OTHER));
+            assertThat(world.await(producer.send(HandProducer.to(TABLE, isPinned ? i % 3 : 0, batch)))
+                            .errorCode())
+                    .isZero();
         }
         List<String> before = fetch();
         assertThat(before).anyMatch(record -> record.contains(SECRET));
@@ -256,7 +274,10 @@ class ErasedKeysTest extends Story {
         awaitErased();
 
         assertThat(filesWith(SECRET)).isEmpty();
-        assertThat(fetch()).isEqualTo(before.stream().map(record -> record.replace(SECRET, "null")).toList());
+        assertThat(fetch())
+                .isEqualTo(before.stream()
+                        .map(record -> record.replace(SECRET, "null"))
+                        .toList());
     }
 
     @Test
@@ -287,7 +308,9 @@ class ErasedKeysTest extends Story {
 
         pass(45);
         assertThat(filesWith(OTHER)).isEmpty();
-        assertThat(cluster.nodes).allMatch(node -> node.node().shards().all().stream().allMatch(shard -> shard.erased().all().isEmpty()));
+        assertThat(cluster.nodes)
+                .allMatch(node -> node.node().shards().all().stream()
+                        .allMatch(shard -> shard.erased().all().isEmpty()));
     }
 
     @Test
@@ -319,8 +342,13 @@ class ErasedKeysTest extends Story {
 
     /** The value compresses, so only a search that expands the files finds it in them. */
     private void put(String key, String text) {
-        world.await(cluster.operator.writer().put(
-                TABLE, Bytes.utf8(key), Bytes.utf8(text + "-".repeat(300)), List.of(new Header("copy", Bytes.utf8(text)))));
+        world.await(cluster.operator
+                .writer()
+                .put(
+                        TABLE,
+                        Bytes.utf8(key),
+                        Bytes.utf8(text + "-".repeat(300)),
+                        List.of(new Header("copy", Bytes.utf8(text)))));
     }
 
     private void refill(SimNode node) {
@@ -340,14 +368,21 @@ class ErasedKeysTest extends Story {
     /** Returns the first partition's records, each as its offset, timestamp, key and value. */
     private List<String> fetch() {
         SimKafkaClient client = new SimKafkaClient(cluster, cluster.newHost("consumer"));
-        var topic = new FetchTopic().setTopic(TABLE).setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)));
-        var request = new FetchRequestData().setMinBytes(1 << 20).setMaxWaitMs(500).setTopics(List.of(topic));
+        var topic = new FetchTopic()
+                .setTopic(TABLE)
+                .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)));
+        var request =
+                new FetchRequestData().setMinBytes(1 << 20).setMaxWaitMs(500).setTopics(List.of(topic));
         var answer = world.await(client.call(SimNode.kafkaAddressOf(0), request, 12, FetchResponseData.class));
         List<String> records = new ArrayList<>();
         ((MemoryRecords) answer.responses().get(0).partitions().get(0).records())
                 .records()
-                .forEach(record -> records.add("%d %d %s %s".formatted(
-                        record.offset(), record.timestamp(), Utils.utf8(record.key()), record.hasValue() ? Utils.utf8(record.value()) : null)));
+                .forEach(record -> records.add("%d %d %s %s"
+                        .formatted(
+                                record.offset(),
+                                record.timestamp(),
+                                Utils.utf8(record.key()),
+                                record.hasValue() ? Utils.utf8(record.value()) : null)));
         return records;
     }
 
