@@ -37,19 +37,8 @@ final class SimulateCommand extends BraidCommand {
             Campaign.forceMoves();
         }
         PrintStream err = terminal().err();
-        Campaign.Totals totals = Campaign.run(seed, runs, threads, runs == 1 ? err::println : line -> {}, failure -> {
-            err.printf("FAILED: braid simulate --runs 1 --seed %d%s%n", failure.seed(), moves ? " --moves" : "");
-            if (runs == 1) {
-                failure.cause().printStackTrace(err);
-            } else {
-                err.println(Objects.toString(failure.cause().getMessage())
-                        .lines()
-                        .findFirst()
-                        .orElse("")
-                        .indent(2)
-                        .stripTrailing());
-            }
-        });
+        Campaign.Totals totals =
+                Campaign.run(seed, runs, threads, runs == 1 ? err::println : line -> {}, this::report, this::report);
         output().print(
                         totals,
                         "%,d passed and %,d failed. Those that passed had %,d writes, %,d faults and %,d deliveries in %,d simulated seconds."
@@ -61,5 +50,27 @@ final class SimulateCommand extends BraidCommand {
                                         totals.deliveries(),
                                         totals.simulatedSeconds()));
         return totals.failed() == 0 ? 0 : Braid.FAILED;
+    }
+
+    private void report(Campaign.Progress progress) {
+        if (progress.passed() + progress.failed() < runs) {
+            terminal().err().printf("So far %,d passed and %,d failed. All seeds before %d have run.%n",
+                    progress.passed(), progress.failed(), progress.oldestUnfinished());
+        }
+    }
+
+    private void report(Campaign.Failure failure) {
+        PrintStream err = terminal().err();
+        err.printf("FAILED: braid simulate --runs 1 --seed %d%s%n", failure.seed(), moves ? " --moves" : "");
+        if (runs == 1) {
+            failure.cause().printStackTrace(err);
+        } else {
+            err.println(Objects.toString(failure.cause().getMessage())
+                    .lines()
+                    .findFirst()
+                    .orElse("")
+                    .indent(2)
+                    .stripTrailing());
+        }
     }
 }
