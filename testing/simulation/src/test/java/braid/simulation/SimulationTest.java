@@ -16,7 +16,7 @@ class SimulationTest {
     @ValueSource(longs = {1, 1 + RUNS, 1 + 2 * RUNS, 1 + 3 * RUNS})
     void everyPromiseHoldsUnderRandomFaults(long firstSeed) {
         List<Campaign.Failure> failures = new ArrayList<>();
-        Campaign.Totals totals = Campaign.run(firstSeed, RUNS, 4, line -> {}, failures::add);
+        Campaign.Totals totals = Campaign.run(firstSeed, RUNS, 4, line -> {}, failures::add, progress -> {});
         assertThat(failures).isEmpty();
         assertThat(totals.writes()).isGreaterThanOrEqualTo(RUNS * 1_000);
         assertThat(totals.deliveries()).isGreaterThan(totals.writes());
