@@ -90,8 +90,15 @@ public final class MoveProtocol implements Vocabulary.Protocol {
     @Tag(1396)
     public record ReadPassedOver(int shard, PartitionSet partitions, long earliestAt) implements ToShard<PassedOver> {}
 
+    /** Of the {@code overtaken} partitions nothing says any more whether it does, since a later trim has passed its start there. */
     @Tag(1397)
-    public record PassedOver(PartitionSet partitions) implements Message {}
+    public record PassedOver(PartitionSet partitions, PartitionSet overtaken) implements Message {
+        static PassedOver union(List<PassedOver> all) {
+            return new PassedOver(
+                    PartitionSet.union(all.stream().map(PassedOver::partitions).toList()),
+                    PartitionSet.union(all.stream().map(PassedOver::overtaken).toList()));
+        }
+    }
 
     /** Asks a shard whether its log has a writer's point. */
     @Tag(1398)

@@ -50,10 +50,19 @@ final class SuccessorStarts {
                 && !shard.span().hasPassedPredecessors(watch.earliestAt());
     }
 
-    /** Fails with {@code CURSOR_EXPIRED} if the watch would skip a change of a retired shard. */
+    /** Fails with {@code CURSOR_EXPIRED} if the watch would skip a change of a retired shard, or may or may not be owed one of this. */
     CompletableFuture<PartitionSet> partitionsToRead(Shard shard, OpenWatch watch) {
+        if (!shard.logs().hasChangedAfter(watch.partitions(), watch.after().completeStamp())) {
+            return completedFuture(watch.partitions());
+        }
         return passedOverAfter(shard, watch.partitions(), watch.earliestAt())
-                .thenApply(watch.partitions()::without)
+                .thenApply(later -> {
+                    if (shard.logs().endsOf(later.overtaken().without(later.partitions())).stream()
+                            .anyMatch(watch.after()::isBefore)) {
+                        throw overtaken();
+                    }
+                    return watch.partitions().without(later.partitions());
+                })
                 .thenCompose(rest -> mayBeOwedInherited(shard, watch)
                         ? requireNothingInherited(shard, rest, watch.after()).thenApply(nothing -> rest)
                         : completedFuture(rest));
@@ -85,24 +94,23 @@ final class SuccessorStarts {
     }
 
     /** Returns the partitions of which later shards than this one had given up changes when the reader started. */
-    private CompletableFuture<PartitionSet> passedOverAfter(Shard shard, PartitionSet partitions, long earliestAt) {
+    private CompletableFuture<PassedOver> passedOverAfter(Shard shard, PartitionSet partitions, long earliestAt) {
         if (earliestAt <= shard.span().end() || partitions.isEmpty()) {
-            return completedFuture(PartitionSet.NONE);
+            return completedFuture(new PassedOver(PartitionSet.NONE, PartitionSet.NONE));
         }
         return leaders.acrossMoves(map -> {
             ShardRange range = map.range(shard.id());
             if (range == null || range.isOpen()) {
                 return CompletableFuture.failedFuture(shard.span().moved());
             }
-            List<CompletableFuture<PartitionSet>> answers = new ArrayList<>();
+            List<CompletableFuture<PassedOver>> answers = new ArrayList<>();
             map.after(shard.id()).forEachIn(range.from(), range.to(), (successor, from, to) -> {
                 PartitionSet part = partitionsIn(partitions, from, to);
                 if (!part.isEmpty()) {
-                    answers.add(leaders.call(new ReadPassedOver(successor, part, earliestAt))
-                            .thenApply(PassedOver::partitions));
+                    answers.add(leaders.call(new ReadPassedOver(successor, part, earliestAt)));
                 }
             });
-            return Futures.all(answers).thenApply(PartitionSet::union);
+            return Futures.all(answers).thenApply(PassedOver::union);
         });
     }
 
@@ -113,7 +121,7 @@ final class SuccessorStarts {
                     ErrorCode.UNAVAILABLE, "Where shard " + shard.id() + " begins for this reader is not settled.");
         }
         History history = shard.logs().history();
-        List<CompletableFuture<PartitionSet>> parts = new ArrayList<>();
+        List<CompletableFuture<PassedOver>> parts = new ArrayList<>();
         shard.marks()
                 .startsAt(request.earliestAt(), request.partitions())
                 .split(request.partitions())
@@ -123,21 +131,22 @@ final class SuccessorStarts {
                         .values()
                         .forEach(sameTrim -> parts.add(changedBetween(history, sameTrim, range.since(), start))));
         parts.add(passedOverAfter(shard, request.partitions(), request.earliestAt()));
-        return Futures.all(parts).thenApply(all -> new PassedOver(PartitionSet.union(all)));
+        return Futures.all(parts).thenApply(PassedOver::union);
     }
 
     /** Once a trim has overtaken the start in a partition, nothing says any more whether the reader is owed its older changes. */
-    private static CompletableFuture<PartitionSet> changedBetween(
+    private static CompletableFuture<PassedOver> changedBetween(
             History history, PartitionSet partitions, long since, long start) {
         Set<Long> changed = new HashSet<>();
+        Set<Long> overtaken = new HashSet<>();
         return history.withLastTrimmed(partitions, trimmed -> {
                     trimmed.stream()
                             .filter(last -> last.stamp() > since)
-                            .forEach(last -> changed.add(last.partition()));
+                            .forEach(last -> (last.stamp() > start ? overtaken : changed).add(last.partition()));
                     return trimmed.stream().mapToLong(Position::stamp).reduce(since, Math::max);
                 })
                 .thenCompose(after -> after > start
-                        ? CompletableFuture.failedFuture(overtaken())
+                        ? completedFuture(null)
                         : history.survey(partitions, after, start, piece -> {
                                     for (RunIndex run = piece.runIndex(); run.next(); ) {
                                         changed.add(run.partition());
@@ -147,8 +156,11 @@ final class SuccessorStarts {
                                         ? Futures.refused(
                                                 ErrorCode.BUSY, "History was trimmed while its start was looked for.")
                                         : CompletableFuture.failedFuture(error)))
-                .thenApply(surveyed -> PartitionSet.of(
-                        changed.stream().mapToLong(Long::longValue).toArray()));
+                .thenApply(surveyed -> new PassedOver(setOf(changed), setOf(overtaken)));
+    }
+
+    private static PartitionSet setOf(Set<Long> partitions) {
+        return PartitionSet.of(partitions.stream().mapToLong(Long::longValue).toArray());
     }
 
     private PartitionSet partitionsIn(PartitionSet partitions, long from, long to) {

@@ -41,6 +41,25 @@ class EarliestAcrossMovesTest extends Story {
         assertThat(keysAfter(earliest())).containsExactly("later");
     }
 
+    @Test
+    void oneThatHasAllOfAPartitionIsNotToldOfItsTrimsInAnotherStream() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(8)), SMALL.withMoves(Moves.ON)), 20, 2);
+        String key = keyOfStream(0);
+        long first = save(key).position().stamp();
+        world.await(cluster.operator.admin().moveShards(List.of(0), 1, List.of()));
+        Cursor last = readToEnd(reader(0).limit(1)).cursors.stream()
+                .filter(cursor -> cursor.position().stamp() == first)
+                .findFirst()
+                .orElseThrow();
+        world.await(move(key, 1));
+        long later = save(key).position().stamp();
+        await(() -> SimCluster.shardOn(leaderOf(1), 1).logs().history().trims().highest() >= later);
+
+        SimReader resumed = readToEnd(reader(0).after(last));
+
+        assertThat(resumed.failure()).isNull();
+    }
+
     private void startAndMoveAfter(int seconds) {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(8)), SMALL.withMoves(new Moves(false, 20_000_000))), 20, 1);
         save("old");
