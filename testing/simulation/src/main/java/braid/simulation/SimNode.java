@@ -3,6 +3,7 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
+import braid.host.Disk;
 import braid.link.Futures;
 import braid.link.Versions;
 import braid.model.BraidException;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
 final class SimNode {
+    private static final long SUPERVISOR_MICROS = 100_000;
+
     SimHost host;
     NodeConfig config;
     /** Whether it has been told to leave the cluster, or will never run again. */
@@ -90,7 +93,12 @@ final class SimNode {
                 SimFrontends.open(host, node);
                 onStarted.accept(node);
             } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                if (!(e instanceof Disk.FullException) || !host.disk().list("journal-").isEmpty()) {
+                    throw new UncheckedIOException(e);
+                }
+                // A new node rightly stops if there is no room for its first file. Its supervisor tries again.
+                world.schedule(0, host::kill);
+                world.schedule(SUPERVISOR_MICROS, this::startIfDown);
             }
         });
     }
