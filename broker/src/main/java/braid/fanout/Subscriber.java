@@ -55,7 +55,7 @@ final class Subscriber extends OutgoingSubscription {
         this.flows = flows;
         this.batch = flows.dispatcher.batchOf(link);
         this.group = request.group().length() <= Limits.GROUP_NAME_CHARS ? request.group() : "";
-        this.lineage = request.lineage().at(request.after());
+        this.lineage = flows.judge.withoutLostStart(request.lineage().at(request.after()), request.after());
         this.hadEpoch = lineage.hasEpoch();
         this.topic = new FlowKey(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
         this.subscribedAt = flows.dispatcher.wallMicros();

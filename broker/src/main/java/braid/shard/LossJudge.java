@@ -223,6 +223,20 @@ public final class LossJudge {
         }
     }
 
+    /**
+     * Returns the lineage with which a reader from the earliest change reads on. If the stamp of its start was lost, the present logs
+     * may have given up changes at that stamp which the lost ones had not. So nothing more is left out for it: it gets all that
+     * follows its position, or is told of a trim.
+     */
+    public Lineage withoutLostStart(Lineage lineage, Position position) {
+        boolean isLost = lineage.earliestAt() > Stamps.NONE
+                && position.stamp() > Stamps.NONE
+                && catalog.recoveriesOfChanges().stream()
+                        .skip(Math.max(0, lineage.recoveries()))
+                        .anyMatch(recovery -> recovery.concernsAnyShard() && recovery.stamp() < lineage.earliestAt());
+        return isLost ? new Lineage(lineage.recoveries(), lineage.leaderEpoch(), Stamps.NONE) : lineage;
+    }
+
     /** Asks the shards' leaders whether a position lies in their history. A mismatch may only show an unknown move. */
     public CompletableFuture<Void> confirm(View view, Position position, Lineage lineage) {
         Runnable onLost = () -> reportUnlessExplained(position, lineage);
