@@ -54,8 +54,11 @@ final class SimulateCommand extends BraidCommand {
 
     private void report(Campaign.Progress progress) {
         if (progress.passed() + progress.failed() < runs) {
-            terminal().err().printf("So far %,d passed and %,d failed. All seeds before %d have run.%n",
-                    progress.passed(), progress.failed(), progress.oldestUnfinished());
+            terminal()
+                    .err()
+                    .printf(
+                            "So far %,d passed and %,d failed. All seeds before %d have run.%n",
+                            progress.passed(), progress.failed(), progress.oldestUnfinished());
         }
     }
 

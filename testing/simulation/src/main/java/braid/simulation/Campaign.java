@@ -35,7 +35,8 @@ public final class Campaign {
     private long oldestUnfinished;
     private long failed;
 
-    private Campaign(long firstSeed, Consumer<String> story, Consumer<Failure> onFailure, Consumer<Progress> onProgress) {
+    private Campaign(
+            long firstSeed, Consumer<String> story, Consumer<Failure> onFailure, Consumer<Progress> onProgress) {
         this.oldestUnfinished = firstSeed;
         this.onProgress = onProgress;
         this.story = story;
@@ -49,7 +50,12 @@ public final class Campaign {
 
     /** Blocks until all have run. Failures and progress are reported as they happen, one at a time. */
     public static Totals run(
-            long firstSeed, long runs, int threads, Consumer<String> story, Consumer<Failure> onFailure, Consumer<Progress> onProgress) {
+            long firstSeed,
+            long runs,
+            int threads,
+            Consumer<String> story,
+            Consumer<Failure> onFailure,
+            Consumer<Progress> onProgress) {
         Campaign campaign = new Campaign(firstSeed, story, onFailure, onProgress);
         AtomicLong started = new AtomicLong();
         Runnable work = () -> {

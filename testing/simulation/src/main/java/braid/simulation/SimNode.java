@@ -93,7 +93,8 @@ final class SimNode {
                 SimFrontends.open(host, node);
                 onStarted.accept(node);
             } catch (IOException e) {
-                if (!(e instanceof Disk.FullException) || !host.disk().list("journal-").isEmpty()) {
+                if (!(e instanceof Disk.FullException)
+                        || !host.disk().list("journal-").isEmpty()) {
                     throw new UncheckedIOException(e);
                 }
                 // A new node rightly stops if there is no room for its first file. Its supervisor tries again.
