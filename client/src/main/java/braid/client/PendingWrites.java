@@ -3,7 +3,6 @@ package braid.client;
 import braid.model.ChangeFormat;
 import braid.model.Header;
 import braid.model.PartitionIds;
-import braid.protocol.NamedWriterProtocol.Span;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -56,7 +55,7 @@ final class PendingWrites {
     Bytes position;
 
     @Nullable
-    Span span;
+    Spans spans;
 
     private @Nullable FlushInterval generation;
 
@@ -79,7 +78,7 @@ final class PendingWrites {
         this.account = whole.account;
         this.generation = whole.generation;
         this.position = whole.position;
-        this.span = whole.span;
+        this.spans = whole.spans;
         this.among = shards;
         this.place = place;
         bytes = new ByteWriter();

@@ -1,5 +1,7 @@
 package braid.client;
 
+import java.util.stream.Collectors;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
@@ -54,6 +56,7 @@ final class ProducerSession {
         final long number;
         final Bytes changes;
         final List<PendingWrites> writes;
+        final @Nullable Span span;
         boolean sent;
         int copies;
         long sentAt;
@@ -62,7 +65,8 @@ final class ProducerSession {
         @Nullable
         Ack answer;
 
-        InFlight(long number, Bytes changes, List<PendingWrites> writes) {
+        InFlight(long number, Bytes changes, List<PendingWrites> writes, @Nullable Span span) {
+            this.span = span;
             this.number = number;
             this.changes = changes;
             this.writes = writes;
@@ -83,7 +87,7 @@ final class ProducerSession {
     /** Whether {@link ProducerSessions} has it among those with work. */
     boolean listed;
 
-    /** This writer's losses in shards that had some of these slots before. The next writes fail with one of them. */
+    /** This writer's losses in shards that had some of these slots before. The next writes fail with an error that names them all. */
     final Map<ShardRange, BraidException> inheritedLosses = new LinkedHashMap<>();
 
     /** What its batches say of the writes in earlier shards, or null while it must wait for {@link EarlierWrites}. */
@@ -302,7 +306,9 @@ final class ProducerSession {
             return;
         }
         if (!inheritedLosses.isEmpty()) {
-            BraidException loss = inheritedLosses.values().iterator().next();
+            BraidException loss = new BraidException(
+                    inheritedLosses.values().iterator().next().code(),
+                    inheritedLosses.values().stream().map(Throwable::getMessage).distinct().collect(Collectors.joining(" ")));
             inheritedLosses.clear();
             fail(loss);
             return;
@@ -569,11 +575,14 @@ final class ProducerSession {
                 deadlines.next(),
                 batch.tableSum(),
                 reached,
-                Spans.of(batch.writes),
+                batch.span,
                 Objects.requireNonNullElse(ancestry, Batch.ANY_ANCESTRY));
     }
 
     private InFlight nextBatch() {
+        if (lastNumber == 0) {
+            Spans.putInOrder(waiting);
+        }
         List<PendingWrites> writes = new ArrayList<>();
         int size = 0;
         while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= window.batchBytes())) {
@@ -581,7 +590,7 @@ final class ProducerSession {
             writes.add(waiting.remove());
         }
         bytesWaiting -= size;
-        return new InFlight(++lastNumber, PendingWrites.takeBytes(writes, size), writes);
+        return new InFlight(++lastNumber, PendingWrites.takeBytes(writes, size), writes, Spans.next(shard, writes));
     }
 
     private void onProgress() {
@@ -652,7 +661,7 @@ final class ProducerSession {
     /** A shard that is gone can then have had none of the writes, and its refusal is as good as {@code MOVED}. A named writer gets the same from a new shard. */
     private boolean hasSavedNothing() {
         return reached.equals(LogPoint.START)
-                && inFlight.stream().allMatch(each -> each.copies == 1 && Spans.of(each.writes) == null);
+                && inFlight.stream().allMatch(each -> each.copies == 1 && each.span == null);
     }
 
     private static @Nullable BraidException lossOf(List<PendingWrites> writes) {

@@ -145,31 +145,15 @@ final class ProducerSessions implements EndedSessions.Successors {
         if (write.among == shards) {
             busySessionAt(write.place).add(write);
         } else {
-            divide(write).forEach(this::add);
+            write.divide(shards).forEach(this::add);
         }
     }
 
     @Override
     public void putFirst(List<PendingWrites> unsaved) {
         for (int i = unsaved.size() - 1; i >= 0; i--) {
-            divide(unsaved.get(i)).forEach(part -> busySessionAt(part.place).addFirst(part));
+            unsaved.get(i).divide(shards).forEach(part -> busySessionAt(part.place).addFirst(part));
         }
-    }
-
-    /** A named writer's change follows others of one shard, and can go to no other. */
-    private List<PendingWrites> divide(PendingWrites write) {
-        int before = write.shard();
-        List<PendingWrites> parts = write.divide(shards);
-        if (write.span == null || parts.get(0).shard() == before) {
-            return parts;
-        }
-        outcomes.fail(
-                parts,
-                new BraidException(
-                        ErrorCode.WRITER_FORGOTTEN,
-                        "Shard %d has passed its partitions on. Open the writer '%s' again, and go on from its checkpoint."
-                                .formatted(before, write.span.name())));
-        return List.of();
     }
 
     @Override

@@ -1,5 +1,9 @@
 package braid.client;
 
+import java.util.Queue;
+import java.util.Comparator;
+import braid.protocol.NamedWriterProtocol.Mark;
+import braid.protocol.NamedWriterProtocol;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.Table;
@@ -12,47 +16,63 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Leaves out a named writer's changes that their shards have, and chains each shard's others. Owned by the loop. */
+/** Leaves out a named writer's changes that are saved, and chains the others in each shard. Owned by the loop. */
 final class Spans {
     private final String name;
     private final long epoch;
-    private final Map<Integer, ShardMarks> marks = new HashMap<>();
+    private final List<ShardMarks> marks;
     private final Map<Integer, Span> lastSpans = new HashMap<>();
+
+    /** No change above this was saved when the name was opened. */
+    private final Bytes highestMark;
 
     Spans(String name, WriterFound found) {
         this.name = name;
         this.epoch = found.epoch();
-        for (ShardMarks shard : found.shards()) {
-            marks.put(shard.shard(), shard);
-            lastSpans.put(shard.shard(), new Span(name, epoch, Bytes.EMPTY, shard.own(), shard.newestTable()));
-        }
+        this.marks = found.shards();
+        marks.forEach(shard -> lastSpans.put(shard.shard(), new Span(name, epoch, Bytes.EMPTY, shard.own(), -1)));
+        this.highestMark = marks.stream()
+                .flatMap(shard -> shard.marks().stream())
+                .map(Mark::position)
+                .max(NamedWriterProtocol::compare)
+                .orElse(Bytes.EMPTY);
     }
 
-    /** Gives the next write its span, or returns false if it is saved already. It may throw, and must have been placed. */
+    /** Takes the next write, or returns false if it is saved already, in whichever shard had its slot. It may throw, and must have been placed. */
     boolean chain(PendingWrites write) {
         Bytes position = requireNonNull(write.position);
         PendingWrites.Result placed = write.results.get(0);
-        int shard = write.shard();
-        ShardMarks known = marks.get(shard);
         Table table = requireNonNull(placed.destination).table;
-        if (known != null && known.haveSaved(table, placed.partition, position)) {
-            return false;
-        }
-        Span last = lastSpans.get(shard);
-        write.span = last == null
-                ? new Span(name, epoch, Bytes.EMPTY, position, table.id())
-                : new Span(name, epoch, last.through(), position, Math.max(last.newestTable(), table.id()));
-        lastSpans.put(shard, write.span);
-        return true;
+        write.spans = this;
+        return NamedWriterProtocol.compare(position, highestMark) > 0
+                || marks.stream().noneMatch(shard -> shard.haveSaved(table, placed.partition, position));
     }
 
-    /** Returns the span of a batch of consecutive writes, or null if their writer has no name. */
-    static @Nullable Span of(List<PendingWrites> batch) {
-        Span first = batch.get(0).span;
-        if (first == null) {
+    /** Sorts a named writer's changes for a shard, which may have come back from several that have ended. */
+    static void putInOrder(Queue<PendingWrites> waiting) {
+        if (waiting.element().spans != null) {
+            List<PendingWrites> sorted = waiting.stream()
+                    .sorted(Comparator.comparing(write -> requireNonNull(write.position), NamedWriterProtocol::compare))
+                    .toList();
+            waiting.clear();
+            waiting.addAll(sorted);
+        }
+    }
+
+    /** Returns the span of a shard's next batch, or null if its writer has no name. A shard that began after the opening has no mark of its own. */
+    static @Nullable Span next(int shard, List<PendingWrites> batch) {
+        Spans spans = batch.get(0).spans;
+        if (spans == null) {
             return null;
         }
-        Span last = requireNonNull(batch.get(batch.size() - 1).span);
-        return new Span(first.name(), first.epoch(), first.after(), last.through(), last.newestTable());
+        Bytes through = requireNonNull(batch.get(batch.size() - 1).position);
+        Span last = spans.lastSpans.get(shard);
+        int newestTable = batch.stream()
+                .flatMap(PendingWrites::destinations)
+                .mapToInt(destination -> destination.table.id())
+                .reduce(last == null ? -1 : last.newestTable(), Math::max);
+        Span span = new Span(spans.name, spans.epoch, last == null ? Bytes.EMPTY : last.through(), through, newestTable);
+        spans.lastSpans.put(shard, span);
+        return span;
     }
 }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A writer <em>claims</em> its name in every shard for an epoch, and learns each shard's {@link Mark}. It leaves out the changes
  * that those cover, and sends the others in ordinary sessions, with a {@link Span} on each batch. A shard saves a batch only
- * if it has the claimed epoch and begins at the shard's mark. So it saves no position twice, and none behind a gap.
+ * if it has the claimed epoch and begins at the shard's mark. So it saves no position twice, and none behind a gap. The successors of a
+ * shard take over its claim and its marks, so an epoch goes on through moves.
  */
 public final class NamedWriterProtocol implements Vocabulary.Protocol {
     private static final int BIDS = 20;
@@ -33,7 +34,7 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * older epoch with {@code CONFLICT}, and with {@code WRITER_FORGOTTEN} any other claim or mark than its own.
      *
      * @param after the shard's own mark, or empty if it has none
-     * @param newestTable the highest id of a table in this batch or under the shard's marks
+     * @param newestTable the highest id of a table in this batch, or in those before it that may be unanswered
      */
     public record Span(String name, long epoch, Bytes after, Bytes through, int newestTable) {}
 
@@ -52,6 +53,11 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
                     .map(Mark::position)
                     .findFirst()
                     .orElse(Bytes.EMPTY);
+        }
+
+        /** Returns whether a mark is an inherited one that the shard's own has reached, so that it says nothing more. */
+        public boolean hasPassed(Mark mark) {
+            return mark.origin != shard && compare(mark.position, own()) <= 0;
         }
 
         /** Returns the highest id of a table that the name has written here, or -1. */

@@ -1,5 +1,8 @@
 package braid.shard.move;
 
+import braid.shard.session.WriterMarks.Claim;
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.shard.Registers.Register;
@@ -11,23 +14,37 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** How far each named writer had come in the shards before one. Claims are not passed on, so such a writer is opened again after a move. */
+/** Which epoch of each named writer may write, and how far it had come in the shards before one. */
 final class InheritedMarks implements Inheritance.Part {
     @Override
     public boolean joins(String key) {
-        return key.startsWith(WriterMarks.MARKS);
+        return key.startsWith(WriterMarks.MARKS) || key.startsWith(WriterMarks.CLAIMS);
     }
 
     @Override
     public List<Register> bequest(Shard ended, long from, long to) {
-        return ended.registers().under(WriterMarks.MARKS);
+        List<Register> left = new ArrayList<>();
+        for (Register register : ended.registers().under(WriterMarks.CLAIMS)) {
+            Claim claim = Records.decode(Claim.class, requireNonNull(register.value()));
+            left.add(new Register(register.key(), register.stamp(), Records.encode(Claim.class, claim.over(from, to))));
+        }
+        for (Register register : ended.registers().under(WriterMarks.MARKS)) {
+            Mark mark = Records.decode(Mark.class, requireNonNull(register.value()));
+            if (mark.fromSlot() < to && from < mark.toSlot() && !WriterMarks.beside(ended, register).hasPassed(mark)) {
+                left.add(register);
+            }
+        }
+        return left;
     }
 
+    /** Claims differ only while a name is being opened, and the later epoch has then fenced the other at home. */
     @Override
     public Bytes join(String key, List<Bytes> values) {
         return Collections.max(
                 values,
-                Comparator.comparing(
-                        value -> Records.decode(Mark.class, value).position(), NamedWriterProtocol::compare));
+                key.startsWith(WriterMarks.CLAIMS)
+                        ? Comparator.comparingLong(value -> Records.decode(Claim.class, value).bid().epoch())
+                        : Comparator.comparing(
+                                value -> Records.decode(Mark.class, value).position(), NamedWriterProtocol::compare));
     }
 }

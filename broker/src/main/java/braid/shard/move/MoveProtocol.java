@@ -94,7 +94,7 @@ public final class MoveProtocol implements Vocabulary.Protocol {
     /** Of the {@code overtaken} partitions nothing says any more whether it does, since a later trim has passed its start there. */
     @Tag(1397)
     public record PassedOver(PartitionSet partitions, PartitionSet overtaken) implements Message {
-        static PassedOver union(List<PassedOver> all) {
+        public static PassedOver union(List<PassedOver> all) {
             return new PassedOver(
                     PartitionSet.union(all.stream().map(PassedOver::partitions).toList()),
                     PartitionSet.union(all.stream().map(PassedOver::overtaken).toList()));

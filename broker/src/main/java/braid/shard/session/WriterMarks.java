@@ -38,10 +38,11 @@ import org.jspecify.annotations.Nullable;
 public record WriterMarks(Shard shard, Catalog catalog, String name) {
     public static final String PREFIX = "writer/";
     public static final String CHECKPOINTS = PREFIX + "checkpoint/";
-    private static final String CLAIMS = PREFIX + "claim/";
+    public static final String CLAIMS = PREFIX + "claim/";
 
-    /** A shard that takes over slots must copy these from their former shards, and no other register of a writer. */
     public static final String MARKS = PREFIX + "mark/";
+
+    private static final int MOVE_MILLIS = 20;
 
     /**
      * The epoch that may write.
@@ -51,7 +52,11 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
      * @param fromSlot where the shard's slots begin
      * @param drops how many partitions had been dropped with their tables
      */
-    private record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops) {}
+    public record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops) {
+        public Claim over(long from, long to) {
+            return new Claim(bid, since, firstHistory, from, to, drops);
+        }
+    }
 
     /** Only the name's home shard has one. */
     private record Saved(long epoch, long number, int history, Checkpoint checkpoint) {}
@@ -78,7 +83,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         Bid bid = request.bid();
         Claim held = claim();
         if (held != null && held.bid.equals(bid)) {
-            return afterEarlierBatches(bid.epoch());
+            return afterEarlierBatches(request);
         }
         long lastEpoch = held == null ? 0 : held.bid.epoch();
         if (bid.epoch() <= lastEpoch) {
@@ -99,11 +104,10 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                 catalog.droppedTables().partitions());
         List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
         ShardMarks marks = marks();
-        marks.marks().stream() // Inherited marks that the shard's own has reached say nothing more.
-                .filter(mark -> mark.origin() != shard.id())
-                .filter(mark -> NamedWriterProtocol.compare(mark.position(), marks.own()) <= 0)
+        marks.marks().stream()
+                .filter(marks::hasPassed)
                 .forEach(mark -> puts.add(new Put(markKey(mark.origin()), Put.ANY, null)));
-        return update(puts).thenCompose(stamp -> afterEarlierBatches(bid.epoch()));
+        return update(puts).thenCompose(stamp -> afterEarlierBatches(request));
     }
 
     /** Reads the present state for the epoch that holds the name. */
@@ -147,7 +151,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             return NamedWriterProtocol.fenced(name);
         }
         if (claim == null || claim.bid.epoch() < epoch) {
-            return forgotten("does not know this epoch: the name was dropped, or the shard is new or has lost data");
+            return forgotten("does not know this epoch: the name was dropped, or the shard has lost data");
         }
         if (catalog.droppedTables().partitions() > claim.drops) {
             return forgotten("has seen the drop of a table, whose name may now be another's");
@@ -168,9 +172,18 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     ShardMarks marks() {
+        return marksUnder(shard, MARKS + name + "/");
+    }
+
+    /** Returns all marks of the name to which one belongs. */
+    public static ShardMarks beside(Shard shard, Register mark) {
+        return marksUnder(shard, mark.key().substring(0, mark.key().lastIndexOf('/') + 1));
+    }
+
+    private static ShardMarks marksUnder(Shard shard, String prefix) {
         return new ShardMarks(
                 shard.id(),
-                shard.registers().under(MARKS + name + "/").stream()
+                shard.registers().under(prefix).stream()
                         .map(register -> Records.decode(Mark.class, requireNonNull(register.value())))
                         .toList());
     }
@@ -178,13 +191,18 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     /** Returns what moves the shard's own mark, or throws if the epoch may not write. */
     Put moveTo(Span span) {
         Claim claim = require(span.epoch());
-        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, span.through(), span.newestTable());
+        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, span.through(), Math.max(span.newestTable(), marks().newestTable()));
         return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
     }
 
     /** A batch that was admitted under the last claim may lie behind the new one in the log, but is not proposed once that is applied. */
-    private CompletableFuture<NameHeld> afterEarlierBatches(long epoch) {
+    private CompletableFuture<NameHeld> afterEarlierBatches(ClaimName request) {
+        long epoch = request.bid().epoch();
         return shard.closeForRecord().thenApply(stamp -> {
+            if (request.isOpen() && shard.span().hasEnded()) {
+                // Its successors may have taken over the claim of an earlier epoch, which could then go on there.
+                throw new BraidException(ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " is passing its partitions on.", MOVE_MILLIS);
+            }
             Claim claim = claim();
             return claim != null && claim.bid.epoch() == epoch
                     ? held(claim)

@@ -1,5 +1,7 @@
 package braid.shard.subscription;
 
+import braid.model.PartitionIds;
+import braid.model.TableStamps;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -58,8 +60,9 @@ public final class SuccessorStarts {
         }
         return passedOverAfter(shard, watch.partitions(), watch.earliestAt())
                 .thenApply(later -> {
+                    TableStamps starts = shard.startsAt(watch.earliestAt(), watch.partitions());
                     if (shard.logs().endsOf(later.overtaken().without(later.partitions())).stream()
-                            .anyMatch(watch.after()::isBefore)) {
+                            .anyMatch(end -> watch.after().isBefore(end) && end.stamp() > starts.of(PartitionIds.table(end.partition())))) {
                         throw overtaken();
                     }
                     return watch.partitions().without(later.partitions());

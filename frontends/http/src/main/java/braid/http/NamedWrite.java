@@ -152,9 +152,8 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
             Function<Part, CompletableFuture<?>> sender) {
         CompletableFuture<Void> earlier = completedFuture(null);
         Bytes reached = marks.own();
-        int newestTable = Math.max(marks.newestTable(), table.id());
         for (Part part : parts) {
-            Span span = new Span(name, epoch, reached, requireNonNull(ends.get(part)), newestTable);
+            Span span = new Span(name, epoch, reached, requireNonNull(ends.get(part)), table.id());
             part.setSpan(span);
             reached = span.through();
             earlier = earlier.thenCompose(done -> sender.apply(part).thenAccept(ack -> {}));

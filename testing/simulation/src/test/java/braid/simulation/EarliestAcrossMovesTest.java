@@ -42,22 +42,25 @@ class EarliestAcrossMovesTest extends Story {
     }
 
     @Test
-    void oneThatHasAllOfAPartitionIsNotToldOfItsTrimsInAnotherStream() {
+    void oneThatIsOwedNothingOfAPartitionIsNotToldOfItsTrimsInAnotherStream() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(8)), SMALL.withMoves(Moves.ON)), 20, 2);
         String key = keyOfStream(0);
-        long first = save(key).position().stamp();
+        save(key);
         world.await(cluster.operator.admin().moveShards(List.of(0), 1, List.of()));
-        Cursor last = readToEnd(reader(0).limit(1)).cursors.stream()
-                .filter(cursor -> cursor.position().stamp() == first)
-                .findFirst()
-                .orElseThrow();
+        saveUntilTrimmed(key);
+        Cursor last = readToEnd(reader(0)).cursors.get(0);
         world.await(move(key, 1));
-        long later = save(key).position().stamp();
-        await(() -> SimCluster.shardOn(leaderOf(1), 1).logs().history().trims().highest() >= later);
+        saveUntilTrimmed(key);
 
         SimReader resumed = readToEnd(reader(0).after(last));
 
         assertThat(resumed.failure()).isNull();
+    }
+
+    private void saveUntilTrimmed(String key) {
+        long stamp = save(key).position().stamp();
+        await(() -> cluster.replicasOf(1).stream()
+                .allMatch(node -> SimCluster.shardOn(node, 1).logs().history().trims().highest() >= stamp));
     }
 
     private void startAndMoveAfter(int seconds) {

@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.shard.ShardProtocol;
+import braid.config.NodeConfig.Moves;
+import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -229,6 +232,84 @@ class NamedWritersTest extends Story {
         world.await(cluster.operator.namedWriters().drop("name7"));
         copy(open(), 0, 1);
         assertThat(list()).hasSize(Limits.NAMED_WRITERS);
+    }
+
+    @Test
+    void anEpochGoesOnThroughSplitsAndMergesWithChangesUnderWay() {
+        start(new Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 20, 1);
+        NamedWriter own = open();
+        int next = 0;
+        for (int parts : new int[] {5, 1, 3, 2, 1}) {
+            for (var move = recut(parts); !move.isDone(); world.runFor(300)) {
+                own.put("orders", Bytes.utf8("key" + next % 40), Bytes.utf8("" + next), position(next++));
+            }
+            world.await(own.checkpoint(Bytes.EMPTY));
+        }
+        copy(own, next, next + 100);
+
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, next + 100));
+        assertThat(SimCluster.shardOn(leaderOf(lastShard()), lastShard()).registers().under("writer/mark/"))
+                .hasSizeLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aWriterThatStartsOverDropsWhatTheShardsBeforeAMoveHadSaved() {
+        start(new Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 100);
+        NamedWriter second = open();
+        world.await(recut(3));
+
+        copy(second, 0, 120);
+
+        assertRefused(ErrorCode.FENCED, () -> copy(first, 100, 130));
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, 120));
+    }
+
+    @Test
+    void aNameIsNotOpenedInAShardWhoseSuccessorHasTheEarlierClaim() {
+        start(new Plan(3, 1, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 20, 1);
+        NamedWriter first = open();
+        copy(first, 0, 10);
+        cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(40)));
+        var move = recut(1);
+        world.runUntil(() -> cluster.leaderOf(0)
+                .filter(node -> SimCluster.shardOn(node, 0).span().hasEndedInLog())
+                .isPresent());
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof ShardProtocol.Stamped ? 500_000 : 0));
+
+        NamedWriter second = open();
+        world.await(move);
+
+        assertRefused(ErrorCode.FENCED, () -> copy(first, 10, 20));
+        copy(second, 0, 15);
+        assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, 15));
+    }
+
+    @Test
+    void anEpochGoesOnThroughAMoveOverHttp() {
+        start(new Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 20, 1);
+        String request = "POST /v1/tables/orders/changes?as=outbox&epoch=" + open().epoch() + "&after=";
+        String first = "{\"key\": \"a\", \"value\": \"1\", \"position\": \"1\"}";
+        assertThat(errorOf(request, first)).isNull();
+        world.await(recut(3));
+
+        assertThat(errorOf(request, first + "\n" + first.replace('1', '2'))).isNull();
+
+        assertThat(saved()).containsExactly(1, 2);
+    }
+
+    private CompletableFuture<?> recut(int parts) {
+        return cluster.operator.admin().moveShards(openShards(), parts, List.of());
+    }
+
+    private List<Integer> openShards() {
+        return leaderOf(Catalog.SHARD).node().context().catalog().shardMap().now().shards();
+    }
+
+    private int lastShard() {
+        return openShards().get(0);
     }
 
     private NamedWriter open() {

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +56,21 @@ class WritersAcrossMovesTest extends Story {
         }
 
         assertThat(read(ReadOptions.feed("orders").untilNow())).hasSize(90);
+    }
+
+    @Test
+    void theErrorAfterAMergeNamesEachShardThatLostWrites() {
+        start(1, 2, 60, 1);
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        var backup = backUp();
+        world.await(own.put("orders", keyIn(0), "lost"));
+        world.await(own.put("orders", keyIn(1), "lost"));
+        restore(backup, Duration.ZERO);
+        RangeMoves.start(cluster, List.of(0, 1), List.of(new RangeMove.Successor(0, SLOTS, List.of(0))));
+        pass(400);
+
+        assertThatThrownBy(() -> world.await(own.put("orders", keyIn(0), "later")))
+                .hasMessageContainingAll("Shard 0 ", "Shard 1 ");
     }
 
     @ParameterizedTest
