@@ -1,7 +1,5 @@
 package braid.client;
 
-import java.util.stream.Collectors;
-import braid.protocol.NamedWriterProtocol.Span;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
@@ -10,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
 import braid.protocol.Deadlines;
+import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

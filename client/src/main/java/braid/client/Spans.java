@@ -1,19 +1,19 @@
 package braid.client;
 
-import java.util.Queue;
-import java.util.Comparator;
-import braid.protocol.NamedWriterProtocol.Mark;
-import braid.protocol.NamedWriterProtocol;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.Table;
+import braid.protocol.NamedWriterProtocol;
+import braid.protocol.NamedWriterProtocol.Mark;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.wire.Bytes;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Leaves out a named writer's changes that are saved, and chains the others in each shard. Owned by the loop. */

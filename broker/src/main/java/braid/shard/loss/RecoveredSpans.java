@@ -14,6 +14,8 @@ import braid.protocol.ReadProtocol.FindRecovered;
 import braid.protocol.ReadProtocol.Recovered;
 import braid.shard.ShardProtocol.EraBounds;
 import braid.shard.ShardProtocol.ReadEras;
+import braid.shard.ShardProtocol.ReadTermEnds;
+import braid.shard.ShardProtocol.TermEnds;
 import braid.shard.Shards;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,10 @@ public final class RecoveredSpans {
 
     public static void serve(Shards shards, NodeContext context) {
         context.dispatcher().serve(FindRecovered.class, (link, question) -> find(context, question));
+        shards.serve(
+                ReadTermEnds.class,
+                (shard, read) -> shard.close(Stamps.NONE)
+                        .thenApply(closed -> new TermEnds(TermIds.of(shard).lastEnds(read.terms()))));
         shards.serve(
                 ReadEras.class,
                 (shard, read) -> shard.close(Stamps.NONE)

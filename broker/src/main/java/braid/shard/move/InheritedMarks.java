@@ -1,15 +1,16 @@
 package braid.shard.move;
 
-import braid.shard.session.WriterMarks.Claim;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.session.WriterMarks;
+import braid.shard.session.WriterMarks.Claim;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

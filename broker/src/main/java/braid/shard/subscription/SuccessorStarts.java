@@ -1,7 +1,5 @@
 package braid.shard.subscription;
 
-import braid.model.PartitionIds;
-import braid.model.TableStamps;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -10,11 +8,13 @@ import braid.history.History;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.ShardRange;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.peer.Leaders;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.OpenWatch;
