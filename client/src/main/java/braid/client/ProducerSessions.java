@@ -172,7 +172,12 @@ final class ProducerSessions implements EndedSessions.Successors {
     public void reportLoss(ShardRange slots, BraidException why) {
         shards.ranges.stream()
                 .filter(range -> range.overlaps(slots.from(), slots.to()))
-                .forEach(range -> nextToWriteTo(range).inheritedLosses.put(slots, why));
+                .forEach(range -> nextToWriteTo(range).inheritedLosses.put(partOf(slots, range), why));
+    }
+
+    /** A session that passes a loss on must not have the writer told again in the slots of others. */
+    private static ShardRange partOf(ShardRange lost, ShardRange slots) {
+        return new ShardRange(lost.shard(), Math.max(lost.from(), slots.from()), Math.min(lost.to(), slots.to()), lost.since(), lost.until());
     }
 
     /** If a shard's move was made again, the session to its first form can still save writes in it. */

@@ -68,7 +68,12 @@ final class DisturbedRecovery {
                     plan.stream().allMatch(step -> step.shard() >= cluster.plan.shards()),
                     "A recovery has left a founding shard stuck",
                     plan);
-            apply(plan);
+            try {
+                apply(plan);
+            } catch (BraidException refusal) {
+                // A successor that has only just been found can elect a leader between the preview and the command.
+                check(refusal.getMessage().contains("has a majority"), "A recovery was refused", refusal);
+            }
         }
     }
 

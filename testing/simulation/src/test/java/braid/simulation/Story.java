@@ -135,7 +135,7 @@ public abstract class Story {
                 .reshape(changes.name(), new Shape.Move("", List.of(new Span(partition, partition)), stream));
     }
 
-    private String keyWhosePartition(IntPredicate fits) {
+    protected String keyWhosePartition(IntPredicate fits) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
                 .filter(key -> fits.test(orders.partitionOf(Bytes.utf8(key))))

@@ -80,6 +80,27 @@ class WritersAcrossMovesTest extends Story {
                 .hasMessageContainingAll("Shard 0 ", "Shard 1 ");
     }
 
+    @Test
+    void aLossIsNotToldAgainInOneSuccessorWhenAnotherMoves() {
+        start(new SimCluster.Plan(3, 1, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1);
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        String first = keyWhosePartition(partition -> partition == 0);
+        var backup = backUp();
+        world.await(own.put("orders", first, "lost"));
+        restore(backup, Duration.ZERO);
+        world.await(cluster.operator.admin().moveShards(List.of(0), 2, List.of()));
+        pass(400);
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(own.put("orders", first, "refused")));
+        world.await(own.put("orders", first, "saved"));
+
+        List<Integer> open = leaderOf(Catalog.SHARD).node().context().catalog().shardMap().now().shards();
+        world.await(cluster.operator.admin().moveShards(open.subList(1, 2), 1, List.of()));
+        for (int i = 0; i < 40; i++) {
+            assertThat(world.await(own.put("orders", first, "saved too")).sequence()).isEqualTo(i + 2);
+            pass(1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anIdempotentProducersBatchIsSavedOnceAndItsNextFollows(boolean pinned) {

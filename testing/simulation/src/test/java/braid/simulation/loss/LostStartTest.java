@@ -1,4 +1,4 @@
-package braid.simulation;
+package braid.simulation.loss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,6 +6,8 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.shard.Command;
+import braid.simulation.SimCluster;
+import braid.simulation.Story;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
