@@ -308,7 +308,10 @@ final class ProducerSession {
         if (!inheritedLosses.isEmpty()) {
             BraidException loss = new BraidException(
                     inheritedLosses.values().iterator().next().code(),
-                    inheritedLosses.values().stream().map(Throwable::getMessage).distinct().collect(Collectors.joining(" ")));
+                    inheritedLosses.values().stream()
+                            .map(Throwable::getMessage)
+                            .distinct()
+                            .collect(Collectors.joining(" ")));
             inheritedLosses.clear();
             fail(loss);
             return;

@@ -152,7 +152,9 @@ final class ProducerSessions implements EndedSessions.Successors {
     @Override
     public void putFirst(List<PendingWrites> unsaved) {
         for (int i = unsaved.size() - 1; i >= 0; i--) {
-            unsaved.get(i).divide(shards).forEach(part -> busySessionAt(part.place).addFirst(part));
+            unsaved.get(i)
+                    .divide(shards)
+                    .forEach(part -> busySessionAt(part.place).addFirst(part));
         }
     }
 
@@ -177,7 +179,12 @@ final class ProducerSessions implements EndedSessions.Successors {
 
     /** A session that passes a loss on must not have the writer told again in the slots of others. */
     private static ShardRange partOf(ShardRange lost, ShardRange slots) {
-        return new ShardRange(lost.shard(), Math.max(lost.from(), slots.from()), Math.min(lost.to(), slots.to()), lost.since(), lost.until());
+        return new ShardRange(
+                lost.shard(),
+                Math.max(lost.from(), slots.from()),
+                Math.min(lost.to(), slots.to()),
+                lost.since(),
+                lost.until());
     }
 
     /** If a shard's move was made again, the session to its first form can still save writes in it. */

@@ -71,7 +71,8 @@ final class Spans {
                 .flatMap(PendingWrites::destinations)
                 .mapToInt(destination -> destination.table.id())
                 .reduce(last == null ? -1 : last.newestTable(), Math::max);
-        Span span = new Span(spans.name, spans.epoch, last == null ? Bytes.EMPTY : last.through(), through, newestTable);
+        Span span =
+                new Span(spans.name, spans.epoch, last == null ? Bytes.EMPTY : last.through(), through, newestTable);
         spans.lastSpans.put(shard, span);
         return span;
     }

@@ -31,7 +31,9 @@ final class InheritedMarks implements Inheritance.Part {
         }
         for (Register register : ended.registers().under(WriterMarks.MARKS)) {
             Mark mark = Records.decode(Mark.class, requireNonNull(register.value()));
-            if (mark.fromSlot() < to && from < mark.toSlot() && !WriterMarks.beside(ended, register).hasPassed(mark)) {
+            if (mark.fromSlot() < to
+                    && from < mark.toSlot()
+                    && !WriterMarks.beside(ended, register).hasPassed(mark)) {
                 left.add(register);
             }
         }
@@ -44,7 +46,8 @@ final class InheritedMarks implements Inheritance.Part {
         return Collections.max(
                 values,
                 key.startsWith(WriterMarks.CLAIMS)
-                        ? Comparator.comparingLong(value -> Records.decode(Claim.class, value).bid().epoch())
+                        ? Comparator.comparingLong(value ->
+                                Records.decode(Claim.class, value).bid().epoch())
                         : Comparator.comparing(
                                 value -> Records.decode(Mark.class, value).position(), NamedWriterProtocol::compare));
     }

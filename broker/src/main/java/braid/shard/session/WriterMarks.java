@@ -191,7 +191,12 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     /** Returns what moves the shard's own mark, or throws if the epoch may not write. */
     Put moveTo(Span span) {
         Claim claim = require(span.epoch());
-        Mark mark = new Mark(shard.id(), claim.fromSlot, claim.toSlot, span.through(), Math.max(span.newestTable(), marks().newestTable()));
+        Mark mark = new Mark(
+                shard.id(),
+                claim.fromSlot,
+                claim.toSlot,
+                span.through(),
+                Math.max(span.newestTable(), marks().newestTable()));
         return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
     }
 
@@ -201,7 +206,8 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         return shard.closeForRecord().thenApply(stamp -> {
             if (request.isOpen() && shard.span().hasEnded()) {
                 // Its successors may have taken over the claim of an earlier epoch, which could then go on there.
-                throw new BraidException(ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " is passing its partitions on.", MOVE_MILLIS);
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " is passing its partitions on.", MOVE_MILLIS);
             }
             Claim claim = claim();
             return claim != null && claim.bid.epoch() == epoch

@@ -24,7 +24,8 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
 
     /** Names the shard's slots, which its leader's copy of the catalog may lack, and says whether the sender takes it to be open. */
     @Tag(1555)
-    public record ClaimName(int shard, String name, Bid bid, long fromSlot, long toSlot, boolean isOpen) implements ToShard<NameHeld> {}
+    public record ClaimName(int shard, String name, Bid bid, long fromSlot, long toSlot, boolean isOpen)
+            implements ToShard<NameHeld> {}
 
     /**
      * What a shard has of a name.

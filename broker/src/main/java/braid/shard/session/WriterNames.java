@@ -96,7 +96,12 @@ public final class WriterNames {
             IntFunction<ToShard<NameHeld>> claim = shard -> {
                 ShardRange range = map.range(shard);
                 return new ClaimName(
-                        shard, open.name(), bid, range == null ? 0 : range.from(), range == null ? 0 : range.to(), map.isOpen(shard));
+                        shard,
+                        open.name(),
+                        bid,
+                        range == null ? 0 : range.from(),
+                        range == null ? 0 : range.to(),
+                        map.isOpen(shard));
             };
             return leaders.call(claim.apply(home))
                     .thenCompose(atHome -> atHome.epoch() != bid.epoch()

@@ -62,7 +62,8 @@ public final class SuccessorStarts {
                 .thenApply(later -> {
                     TableStamps starts = shard.startsAt(watch.earliestAt(), watch.partitions());
                     if (shard.logs().endsOf(later.overtaken().without(later.partitions())).stream()
-                            .anyMatch(end -> watch.after().isBefore(end) && end.stamp() > starts.of(PartitionIds.table(end.partition())))) {
+                            .anyMatch(end -> watch.after().isBefore(end)
+                                    && end.stamp() > starts.of(PartitionIds.table(end.partition())))) {
                         throw overtaken();
                     }
                     return watch.partitions().without(later.partitions());

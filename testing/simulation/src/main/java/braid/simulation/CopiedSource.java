@@ -106,8 +106,7 @@ final class CopiedSource {
 
     /** Checks why a program's writer has ended, and returns whether the program opens the name again. */
     boolean comesBackAfter(ErrorCode why) {
-        boolean isPassing = why.isRetryable()
-                || (why == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null);
+        boolean isPassing = why.isRetryable() || (why == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null);
         check(isPassing || why == ErrorCode.FENCED, "A named writer was refused", why);
         // An opening that its caller has given up may still fence the last program, so that one always comes back.
         return isPassing || ending || cluster.random().nextInt(3) == 0;

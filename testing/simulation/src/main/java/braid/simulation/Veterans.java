@@ -128,7 +128,10 @@ final class Veterans {
 
     /** Two restores of one backup can give a number to two shards. A writer that knows the first owes its word in the slots that it knows. */
     private boolean mayTakeForOtherShard(Place written, Place lost) {
-        return everOpen.stream().anyMatch(range -> range.shard() == written.shard.shard() && range.contains(written.slot) && !range.contains(lost.slot));
+        return everOpen.stream()
+                .anyMatch(range -> range.shard() == written.shard.shard()
+                        && range.contains(written.slot)
+                        && !range.contains(lost.slot));
     }
 
     private Place placeOf(Table table, String key) {
@@ -226,7 +229,12 @@ final class Veterans {
             Outcome outcome = way.write(table, key);
             onAnswer.accept(key, outcome == Outcome.SAVED);
             if (outcome == Outcome.SAVED) {
-                check(untold.stream().allMatch(each -> mayTakeForOtherShard(place, requireNonNull(lost.get(each)))), "A writer was not told that its write was lost", kind, untold, key);
+                check(
+                        untold.stream().allMatch(each -> mayTakeForOtherShard(place, requireNonNull(lost.get(each)))),
+                        "A writer was not told that its write was lost",
+                        kind,
+                        untold,
+                        key);
                 acknowledged.put(key, place);
                 doubtful.remove(place.shard);
                 toldIn.getOrDefault(place.shard, new ArrayList<>()).add(place.shard);

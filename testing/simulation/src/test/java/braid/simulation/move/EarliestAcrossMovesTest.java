@@ -64,7 +64,8 @@ class EarliestAcrossMovesTest extends Story {
     private void saveUntilTrimmed(String key) {
         long stamp = save(key).position().stamp();
         await(() -> cluster.replicasOf(1).stream()
-                .allMatch(node -> SimCluster.shardOn(node, 1).logs().history().trims().highest() >= stamp));
+                .allMatch(node ->
+                        SimCluster.shardOn(node, 1).logs().history().trims().highest() >= stamp));
     }
 
     private void startAndMoveAfter(int seconds) {

@@ -93,10 +93,17 @@ class WritersAcrossMovesTest extends Story {
         assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(own.put("orders", first, "refused")));
         world.await(own.put("orders", first, "saved"));
 
-        List<Integer> open = leaderOf(Catalog.SHARD).node().context().catalog().shardMap().now().shards();
+        List<Integer> open = leaderOf(Catalog.SHARD)
+                .node()
+                .context()
+                .catalog()
+                .shardMap()
+                .now()
+                .shards();
         world.await(cluster.operator.admin().moveShards(open.subList(1, 2), 1, List.of()));
         for (int i = 0; i < 40; i++) {
-            assertThat(world.await(own.put("orders", first, "saved too")).sequence()).isEqualTo(i + 2);
+            assertThat(world.await(own.put("orders", first, "saved too")).sequence())
+                    .isEqualTo(i + 2);
             pass(1);
         }
     }

@@ -252,7 +252,9 @@ class NamedWritersTest extends Story {
         copy(own, next, next + 100);
 
         assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, next + 100));
-        assertThat(SimCluster.shardOn(leaderOf(lastShard()), lastShard()).registers().under("writer/mark/"))
+        assertThat(SimCluster.shardOn(leaderOf(lastShard()), lastShard())
+                        .registers()
+                        .under("writer/mark/"))
                 .hasSizeLessThanOrEqualTo(4);
     }
 
@@ -309,7 +311,13 @@ class NamedWritersTest extends Story {
     }
 
     private List<Integer> openShards() {
-        return leaderOf(Catalog.SHARD).node().context().catalog().shardMap().now().shards();
+        return leaderOf(Catalog.SHARD)
+                .node()
+                .context()
+                .catalog()
+                .shardMap()
+                .now()
+                .shards();
     }
 
     private int lastShard() {
