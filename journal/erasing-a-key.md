@@ -62,7 +62,7 @@ To checkpoint only the key's shards and their intakes would spare a large cluste
 
 ## What was wrong at first
 
-- **An erasure never ended under a short retention** (seeds 5910006 and 5910035 with `-Dbraid.erasures=true`). The journal was asked in each round whether it was at rest, and
+- **An erasure never ended under a short retention** (seed 5910006 with `-Dbraid.erasures=true`; 5910035 had the same symptom). The journal was asked in each round whether it was at rest, and
   retention's own purges made it say no about every third time. A node now believes the first yes.
 - Seed 5910036 waited for a destroyed node, which is right. The simulated operator now removes it.
 

@@ -132,8 +132,8 @@ final class ErasureRequests {
         if (unfinished.stream().filter(each -> !each.isInterrupted(catalog)).count() >= MOST_UNFINISHED) {
             throw new BraidException(
                     ErrorCode.BUSY,
-                    ("%d erasures are unfinished, which is the limit. %s"
-                                    .formatted(MOST_UNFINISHED, cleanups.waitingFor()))
+                    "%d erasures are unfinished, which is the limit. %s"
+                                    .formatted(MOST_UNFINISHED, cleanups.waitingFor())
                             .strip(),
                     1_000);
         }

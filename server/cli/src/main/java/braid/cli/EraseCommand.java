@@ -78,8 +78,8 @@ final class EraseCommand extends ClientCommand {
         return switch (state) {
             case NONE -> "No erasure of this key is on record.";
             case ERASING ->
-                ("Erasing the values from before %s. Some disks still have them. %s"
-                                .formatted(view.askedAt(), Objects.requireNonNullElse(view.waitingFor(), "")))
+                "Erasing the values from before %s. Some disks still have them. %s"
+                                .formatted(view.askedAt(), Objects.requireNonNullElse(view.waitingFor(), ""))
                         .strip();
             case ERASED ->
                 "Erased: since %s no node has a value from before %s.".formatted(view.erasedAt(), view.askedAt());
