@@ -133,7 +133,7 @@ final class ErasureRequests {
             throw new BraidException(
                     ErrorCode.BUSY,
                     "%d erasures are unfinished, which is the limit. %s"
-                                    .formatted(MOST_UNFINISHED, cleanups.waitingFor())
+                            .formatted(MOST_UNFINISHED, cleanups.waitingFor())
                             .strip(),
                     1_000);
         }

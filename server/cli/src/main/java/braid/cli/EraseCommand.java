@@ -79,7 +79,7 @@ final class EraseCommand extends ClientCommand {
             case NONE -> "No erasure of this key is on record.";
             case ERASING ->
                 "Erasing the values from before %s. Some disks still have them. %s"
-                                .formatted(view.askedAt(), Objects.requireNonNullElse(view.waitingFor(), ""))
+                        .formatted(view.askedAt(), Objects.requireNonNullElse(view.waitingFor(), ""))
                         .strip();
             case ERASED ->
                 "Erased: since %s no node has a value from before %s.".formatted(view.erasedAt(), view.askedAt());
