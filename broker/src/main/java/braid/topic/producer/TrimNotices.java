@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Tells the intakes of trims that can come before the cluster's retention, since their journals have the values that they forwarded. */
 public final class TrimNotices {
@@ -39,6 +40,13 @@ public final class TrimNotices {
         });
     }
 
+    /** Completes once no intake has a part that a shard has saved by now, but in its journal. */
+    public static CompletableFuture<?> tellIntakes(NodeContext context, Shard shard) {
+        return Futures.all(ColdStart.intakesOf(shard).stream()
+                .map(intake -> context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
+                .toList());
+    }
+
     private void tellIfDue(Shard shard) {
         long trimmed = shard.logs().history().trims().highest();
         if (!shard.replica().isLeader() || trimmed <= told.getOrDefault(shard.id(), 0L) || !telling.add(shard.id())) {
@@ -46,10 +54,7 @@ public final class TrimNotices {
         }
         Futures.whenDone(
                 context.loop(),
-                Futures.all(ColdStart.intakesOf(shard).stream()
-                        .map(intake ->
-                                context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
-                        .toList()),
+                tellIntakes(context, shard),
                 all -> {
                     told.put(shard.id(), trimmed);
                     telling.remove(shard.id());

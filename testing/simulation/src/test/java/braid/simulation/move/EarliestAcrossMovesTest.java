@@ -14,7 +14,9 @@ import braid.model.ErrorCode;
 import braid.model.ShardMap;
 import braid.model.Table;
 import braid.simulation.RangeMoves;
+import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimReader;
 import braid.simulation.Story;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +43,29 @@ class EarliestAcrossMovesTest extends Story {
 
         assertThat(keysAfter(begun)).containsExactly("later");
         assertThat(keysAfter(earliest())).containsExactly("later");
+    }
+
+    @Test
+    void oneThatIsOwedNothingOfAPartitionIsNotToldOfItsTrimsInAnotherStream() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(8)), SMALL.withMoves(Moves.ON)), 20, 2);
+        String key = keyOfStream(0);
+        save(key);
+        world.await(cluster.operator.admin().moveShards(List.of(0), 1, List.of()));
+        saveUntilTrimmed(key);
+        Cursor last = readToEnd(reader(0)).cursors.get(0);
+        world.await(move(key, 1));
+        saveUntilTrimmed(key);
+
+        SimReader resumed = readToEnd(reader(0).after(last));
+
+        assertThat(resumed.failure()).isNull();
+    }
+
+    private void saveUntilTrimmed(String key) {
+        long stamp = save(key).position().stamp();
+        await(() -> cluster.replicasOf(1).stream()
+                .allMatch(node ->
+                        SimCluster.shardOn(node, 1).logs().history().trims().highest() >= stamp));
     }
 
     private void startAndMoveAfter(int seconds) {
