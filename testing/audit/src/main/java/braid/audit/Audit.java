@@ -104,6 +104,9 @@ public final class Audit implements Callable<Integer> {
     @Nullable
     Integer shards;
 
+    @Option(names = "--moves", description = "Let its shards follow the load instead, and split and merge them too.")
+    boolean moves;
+
     @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
     boolean secure;
 
@@ -172,7 +175,7 @@ public final class Audit implements Callable<Integer> {
                             : "--upgrade-from must name a braid.jar.");
             return CommandLine.ExitCode.USAGE;
         }
-        Setup setup = new Setup(seed, load, nodes, shards == null ? 2 * nodes : shards, secure, oldRelease);
+        Setup setup = new Setup(seed, load, nodes, shards == null ? 2 * nodes : shards, moves, secure, oldRelease);
         if (own != null) {
             return play(Scenario.valueOf(own.getFileName().toString().toUpperCase(Locale.ROOT)), setup, own);
         }

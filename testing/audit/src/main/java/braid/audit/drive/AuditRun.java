@@ -123,6 +123,10 @@ final class AuditRun {
         scene.nodes.forEach(node -> scene.spawn("counters", random -> operator.watchCounters(node.address())));
     }
 
+    void startShardMoves() {
+        active.add(scene.spawn("shard-moves", new ShardMoves(scene)::keepMoving));
+    }
+
     /** Starts every follower and group anew, as their teams would after a loss. They are not timed, being behind. */
     void startReadersAgain() {
         startStockReaders("-again", Role.EXACT, Role.EXACT);

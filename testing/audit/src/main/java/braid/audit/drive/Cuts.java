@@ -35,7 +35,7 @@ record Cuts(Scene scene, LocalCluster cluster, LinkRelay links, Random random) {
                 List<ShardStatus> shards =
                         client.await(client.admin().awaitReady()).shards();
                 List<Integer> replicas =
-                        shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+                        ProcessFaults.anyOpen(shards, random).replicas();
                 scene.faulty = true;
                 scene.step(kind + ", of the nodes " + replicas);
                 long from = scene.now();

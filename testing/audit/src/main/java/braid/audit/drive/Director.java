@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class Director {
     /** Clocks are set from outside a running cluster, by at most this much. */
     private static final Duration OUTSIDE_CLOCK_ERROR = Duration.ofDays(30);
 
+    private static final Set<Scenario> LOSSES = Set.of(Scenario.RECOVERY, Scenario.DEPOSED, Scenario.WHOLESALE, Scenario.BLACKOUT);
+    private static final int MOVES_BEFORE_A_LOSS = 4;
+
     /**
      * What all scenarios of an audit share.
      *
@@ -41,6 +45,7 @@ public final class Director {
             int load,
             int nodes,
             int shards,
+            boolean moves,
             boolean secure,
             @Nullable Path oldRelease) {}
 
@@ -104,8 +109,12 @@ public final class Director {
     }
 
     private static ClusterPlan planOf(Scenario scenario, Setup setup, Hosts hosts) {
-        Map<String, String> settings =
-                new HashMap<>(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
+        Map<String, String> settings = new HashMap<>(Map.of("testing.fault.switch", "true"));
+        if (hasMoves(scenario, setup)) {
+            settings.put("cluster.moves", "true");
+        } else {
+            settings.put("cluster.shards", Integer.toString(setup.shards));
+        }
         if (scenario == Scenario.RETENTION) {
             settings.put("retention", RETENTION.toSeconds() + "s");
         } else if (scenario == Scenario.HEAVY || scenario == Scenario.BROAD) {
@@ -116,6 +125,11 @@ public final class Director {
                 .withPrograms(hosts::programOf)
                 .withSecurity(setup.secure)
                 .withSettings(settings);
+    }
+
+    /** An earlier release does not know the setting. */
+    private static boolean hasMoves(Scenario scenario, Setup setup) {
+        return setup.moves && scenario != Scenario.UPGRADE;
     }
 
     private static Scene sceneOf(Recorder recorder, long seed, AuditLogin login, String servers) {
@@ -138,6 +152,9 @@ public final class Director {
     }
 
     private void play(Scenario scenario) throws IOException, InterruptedException {
+        if (hasMoves(scenario, setup) && !LOSSES.contains(scenario)) {
+            run.startShardMoves();
+        }
         switch (scenario) {
             case FAULTS -> {
                 startAll(run, setup.load);
@@ -219,6 +236,9 @@ public final class Director {
         run.define();
         run.resize(Scene.MOST_STREAMS);
         startWithBallast(Role.GROUP);
+        if (setup.moves) {
+            run.perform("moves", random -> new ShardMoves(scene).move(MOVES_BEFORE_A_LOSS, random));
+        }
         Scene.sleep(BRIEFLY_MILLIS);
         run.perform(
                 "loss",

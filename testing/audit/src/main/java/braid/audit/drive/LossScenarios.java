@@ -1,5 +1,7 @@
 package braid.audit.drive;
 
+import braid.model.ShardRange;
+import braid.model.ShardMap;
 import braid.audit.record.Event.Spared;
 import braid.client.Admin;
 import braid.client.BraidClient;
@@ -66,7 +68,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         bringBack(dead);
         faults.heal();
         end(false, from, from, until, commanded, commanded);
-        recordSpared(Set.of());
+        recordSpared(List.of());
         return began;
     }
 
@@ -95,8 +97,8 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
      */
     private long recoverFrom(int replica, boolean atOnce) {
         List<ShardStatus> shards = faults.ask(Admin::awaitReady).shards();
-        List<Integer> replicas =
-                shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+        ShardMap open = faults.ask(Admin::openShards);
+        List<Integer> replicas = ProcessFaults.anyOpen(shards, random).replicas();
         int survivor = replicas.get(replica);
         List<Integer> peers = replicas.stream().filter(node -> node != survivor).toList();
         scene.faulty = true;
@@ -148,7 +150,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
         end(false, from, from, until, commanded, done);
-        recordSpared(recovered);
+        recordSpared(open.ranges().stream().filter(range -> recovered.contains(range.shard())).toList());
         return began;
     }
 
@@ -158,12 +160,12 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         }
     }
 
-    private void recordSpared(Set<Integer> recovered) {
+    private void recordSpared(List<ShardRange> recovered) {
         try (BraidClient client = scene.connect(AuditRun.PATIENCE)) {
             for (String name : scene.tables) {
                 Table table = client.await(client.describe(name)).tables().get(0);
                 Set<Integer> spared = IntStream.range(0, table.partitions())
-                        .filter(partition -> !recovered.contains(table.foundingShardOf(partition)))
+                        .filter(partition -> recovered.stream().noneMatch(range -> range.has(table, partition)))
                         .boxed()
                         .collect(Collectors.toSet());
                 scene.recorder.add(new Spared(name, spared));

@@ -115,10 +115,16 @@ final class ProcessFaults {
         scene.faulty = false;
     }
 
+    /** Returns a shard that takes changes. The first of the list is the catalog. */
+    static ShardStatus anyOpen(List<ShardStatus> shards, Random random) {
+        List<ShardStatus> open = shards.stream().skip(1).filter(ShardStatus::open).toList();
+        return open.get(random.nextInt(open.size()));
+    }
+
     /** Returns a shard's replicas, with the leader first. */
     List<Integer> replicasOfAnyShard() {
         shards = ask(Admin::awaitReady).shards();
-        return shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+        return anyOpen(shards, random).replicas();
     }
 
     /** Returns the nodes in a random order, or for a fault that aims at a shard, its replicas with the leader first. */
@@ -127,7 +133,7 @@ final class ProcessFaults {
             return shards.get(0).replicas();
         }
         if (kind.aimsAtLeader()) {
-            return shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+            return anyOpen(shards, random).replicas();
         }
         List<Integer> victims = new ArrayList<>(all);
         Collections.shuffle(victims, random);
