@@ -1,5 +1,6 @@
 package braid.shard.write;
 
+import braid.model.Stamps;
 import braid.catalog.DroppedTables;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
@@ -57,6 +58,7 @@ public final class BatchValidator {
         Feed feed = null;
         Table table = null;
         Table misplaced = null;
+        boolean mayMeanAnother = false;
         long tableSum = 0;
         boolean isNamed = batch.span() != null;
         try {
@@ -86,6 +88,7 @@ public final class BatchValidator {
                 int partition = table.partitionOf(change);
                 if (id != PartitionIds.of(table.id(), partition) || range == null || !range.has(table, partition)) {
                     misplaced = table;
+                    mayMeanAnother = id == PartitionIds.of(table.id(), partition) && range != null && range.since() != Stamps.NONE;
                 }
             }
         } catch (MalformedException e) {
@@ -93,6 +96,9 @@ public final class BatchValidator {
         }
         if (batch.tableSum() != Batch.ANY_TABLES && batch.tableSum() != tableSum) {
             throw new BraidException(ErrorCode.FENCED, "This node knows other tables by the ids that the writer has.");
+        }
+        if (mayMeanAnother) { // After a rollback that nobody names, a later move gives a shard's number to other slots.
+            throw new BraidException(ErrorCode.MOVED, "Shard " + batch.shard() + " has other partitions than its writer knows.");
         }
         if (misplaced != null) {
             throw invalid("A key of table " + misplaced.name() + " was sent to the wrong partition or shard.");

@@ -108,6 +108,27 @@ class WritersAcrossMovesTest extends Story {
         }
     }
 
+    @Test
+    void aWriteFindsItsShardThoughARollbackGaveItsNumberToOtherSlots() {
+        start(new SimCluster.Plan(3, 1, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1);
+        var backup = backUp();
+        world.await(cluster.operator.admin().moveShards(List.of(0), 2, List.of()));
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        world.await(own.put("orders", keyWhosePartition(partition -> partition == 59), "lost"));
+        pass(1);
+        for (SimNode node : cluster.nodes) {
+            node.host.crash();
+            node.host.disk().restore(backup.get(node.id()));
+        }
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        world.await(cluster.client(cluster.newHost("admin")).admin().moveShards(List.of(0), 5, List.of()));
+
+        var saved = world.await(own.put("orders", keyWhosePartition(partition -> partition == 20), "value"));
+
+        assertThat(saved.sequence()).isEqualTo(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anIdempotentProducersBatchIsSavedOnceAndItsNextFollows(boolean pinned) {
