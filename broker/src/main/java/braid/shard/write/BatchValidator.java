@@ -1,6 +1,5 @@
 package braid.shard.write;
 
-import braid.model.Stamps;
 import braid.catalog.DroppedTables;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
@@ -10,6 +9,7 @@ import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.DropNotes;
@@ -88,7 +88,9 @@ public final class BatchValidator {
                 int partition = table.partitionOf(change);
                 if (id != PartitionIds.of(table.id(), partition) || range == null || !range.has(table, partition)) {
                     misplaced = table;
-                    mayMeanAnother = id == PartitionIds.of(table.id(), partition) && range != null && range.since() != Stamps.NONE;
+                    mayMeanAnother = id == PartitionIds.of(table.id(), partition)
+                            && range != null
+                            && range.since() != Stamps.NONE;
                 }
             }
         } catch (MalformedException e) {
@@ -98,7 +100,8 @@ public final class BatchValidator {
             throw new BraidException(ErrorCode.FENCED, "This node knows other tables by the ids that the writer has.");
         }
         if (mayMeanAnother) { // After a rollback that nobody names, a later move gives a shard's number to other slots.
-            throw new BraidException(ErrorCode.MOVED, "Shard " + batch.shard() + " has other partitions than its writer knows.");
+            throw new BraidException(
+                    ErrorCode.MOVED, "Shard " + batch.shard() + " has other partitions than its writer knows.");
         }
         if (misplaced != null) {
             throw invalid("A key of table " + misplaced.name() + " was sent to the wrong partition or shard.");

@@ -34,8 +34,7 @@ record Cuts(Scene scene, LocalCluster cluster, LinkRelay links, Random random) {
             for (Kind kind : kinds) {
                 List<ShardStatus> shards =
                         client.await(client.admin().awaitReady()).shards();
-                List<Integer> replicas =
-                        ProcessFaults.anyOpen(shards, random).replicas();
+                List<Integer> replicas = ProcessFaults.anyOpen(shards, random).replicas();
                 scene.faulty = true;
                 scene.step(kind + ", of the nodes " + replicas);
                 long from = scene.now();

@@ -31,7 +31,8 @@ public final class Director {
     /** Clocks are set from outside a running cluster, by at most this much. */
     private static final Duration OUTSIDE_CLOCK_ERROR = Duration.ofDays(30);
 
-    private static final Set<Scenario> LOSSES = Set.of(Scenario.RECOVERY, Scenario.DEPOSED, Scenario.WHOLESALE, Scenario.BLACKOUT);
+    private static final Set<Scenario> LOSSES =
+            Set.of(Scenario.RECOVERY, Scenario.DEPOSED, Scenario.WHOLESALE, Scenario.BLACKOUT);
     private static final int MOVES_BEFORE_A_LOSS = 4;
 
     /**

@@ -1,11 +1,11 @@
 package braid.audit.drive;
 
-import braid.model.ShardRange;
-import braid.model.ShardMap;
 import braid.audit.record.Event.Spared;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.local.LocalCluster;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Recovered;
@@ -150,7 +150,9 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
         end(false, from, from, until, commanded, done);
-        recordSpared(open.ranges().stream().filter(range -> recovered.contains(range.shard())).toList());
+        recordSpared(open.ranges().stream()
+                .filter(range -> recovered.contains(range.shard()))
+                .toList());
         return began;
     }
 

@@ -117,7 +117,8 @@ final class ProcessFaults {
 
     /** Returns a shard that takes changes. The first of the list is the catalog. */
     static ShardStatus anyOpen(List<ShardStatus> shards, Random random) {
-        List<ShardStatus> open = shards.stream().skip(1).filter(ShardStatus::open).toList();
+        List<ShardStatus> open =
+                shards.stream().skip(1).filter(ShardStatus::open).toList();
         return open.get(random.nextInt(open.size()));
     }
 
