@@ -48,6 +48,7 @@ The note and the catalog have half of the key's SHA-256, and not the key. The no
 | Kafka intakes | They first give up the parts that the shards have saved, and are among the shards that checkpoint. |
 | Raft's entries before the checkpoint, in memory | They are dropped before the end, or a new replica could be sent them and write them again. |
 | Pages of mergers, relays and Kafka's cache | They are dropped at the start, and in each of the last three rounds: one layer can refill from the next. |
+| HTTP's memo of JSON, and the readers that it keeps for workers | The memo's key has the page's size, which an erasure always lowers. A kept reader is not used again. |
 
 Replicas store nothing about their progress. After a start they look through the concerned partitions again, and so they do for a file that got a part from
 another replica. That is why crashes, refills, repairs and old disks need no case of their own.
@@ -71,5 +72,5 @@ To checkpoint only the key's shards and their intakes would spare a large cluste
 - An erasure in a table that keeps its latest values rewrites all of that table's files in the shard, at most a quarter of the time. A history file is rewritten whole.
 - Each cleanup ends the open file of the shards that it concerns, and such small files are never merged.
 - A shard without a majority holds up all cleanups, whichever keys they are for.
-- The preview does not count the key's values, so a mistyped key is "erased" like any other.
+- Only the command's preview counts a key's values, by reading for 3 s. A mistyped key is "erased" like any other.
 - The random runs erase in a hashed table, through the library. Pinned tables and intakes have scenarios only.

@@ -36,9 +36,11 @@ final class JsonPageCache {
     /** Some changes of a page, and the cursor of the last. */
     record Excerpt(SharedText text, int changes, Cursor last, boolean endsPage) {}
 
+    /** An erasure changes the text of a span, and then always its {@code rawBytes}. */
     private record Key(
             Position after,
             Cursor pageEnd,
+            int rawBytes,
             Lineage lineage,
             long most,
             Query.Format format,
@@ -75,7 +77,7 @@ final class JsonPageCache {
             return null;
         }
         Key key = new Key(
-                after, batch.cursor(), page.lineage(), Math.min(most, changes), format, streams, batch.skipped());
+                after, batch.cursor(), page.rawBytes(), page.lineage(), Math.min(most, changes), format, streams, batch.skipped());
         Excerpt known = young.getOrDefault(key, old.get(key));
         return known != null ? known : make(batch, key);
     }
@@ -107,7 +109,7 @@ final class JsonPageCache {
         }
         if (more) {
             cutAt = new Key(
-                    cursor.position(), key.pageEnd, key.lineage, key.most, key.format, key.streams, key.skipped);
+                    cursor.position(), key.pageEnd, key.rawBytes, key.lineage, key.most, key.format, key.streams, key.skipped);
             rest = change;
         }
         keep(key, made);

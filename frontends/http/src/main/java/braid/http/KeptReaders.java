@@ -1,5 +1,7 @@
 package braid.http;
 
+import java.util.function.ToLongFunction;
+import braid.model.Feed;
 import braid.client.BraidClient;
 import braid.client.Reader;
 import braid.host.Loop;
@@ -37,22 +39,25 @@ final class KeptReaders {
             Reader reader,
             List<ReadPosition> places,
             Synced synced,
+            long erasures,
             MemoryBudget.Share held,
             long until,
             Loop.Timer timer) {}
 
     private final Loop loop;
     private final Function<Runnable, MemoryBudget.Share> shares;
+    private final ToLongFunction<Feed> erasuresOf;
     private final Map<Key, Kept> byWorker = new LinkedHashMap<>();
     private int streams;
 
-    KeptReaders(Loop loop, Function<Runnable, MemoryBudget.Share> shares) {
+    KeptReaders(Loop loop, Function<Runnable, MemoryBudget.Share> shares, ToLongFunction<Feed> erasuresOf) {
+        this.erasuresOf = erasuresOf;
         this.loop = loop;
         this.shares = shares;
     }
 
-    /** Takes over a reader that has given nothing beyond these places. */
-    void keep(Key key, Reader reader, Collection<ReadPosition> places, Synced synced) {
+    /** Takes over a reader that has given nothing beyond these places, and has read nothing before its feed had so many erasures. */
+    void keep(Key key, Reader reader, Collection<ReadPosition> places, Synced synced, long erasures) {
         close(key);
         reader.onReady(() -> {});
         streams += places.size();
@@ -62,6 +67,7 @@ final class KeptReaders {
                         reader,
                         List.copyOf(places),
                         synced,
+                        erasures,
                         shares.apply(() -> close(key)),
                         loop.nowMicros() + KEEP_MICROS,
                         loop.every(WEIGH_MICROS, () -> weigh(key))));
@@ -75,7 +81,7 @@ final class KeptReaders {
             return null;
         }
         Reader reader = kept.reader;
-        if (!fits(kept, checkpoints, synced)) {
+        if (!fits(kept, checkpoints, synced) || kept.erasures != erasuresOf.applyAsLong(reader.feed())) {
             reader.close();
             return null;
         }

@@ -35,7 +35,7 @@ final class Site {
         this.loop = context.loop();
         this.budget = context.budget();
         this.stuckStreams = new StuckStreams(loop);
-        this.keptReaders = new KeptReaders(loop, context::newShare);
+        this.keptReaders = new KeptReaders(loop, context::newShare, context::erasuresOf);
         this.origins = new OriginGuard(context);
         this.excerpts = new JsonPageCache(context);
         this.reception = new RequestDispatcher(this);

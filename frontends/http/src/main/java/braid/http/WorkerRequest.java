@@ -90,6 +90,7 @@ final class WorkerRequest {
     private final String group;
     private final WorkerId id;
     private final int recoveriesAtStart;
+    private long erasuresAtStart;
 
     /** Completes when the worker has gained a stream during its page, or must give one up. */
     private final CompletableFuture<Boolean> news = new CompletableFuture<>();
@@ -215,6 +216,7 @@ final class WorkerRequest {
     private void readFrom(List<Cursor> streams, Query query, Synced synced) {
         Holding holding = new Holding(query, synced);
         exchange.when(readerAt(streams, query, synced), reader -> {
+            erasuresAtStart = site.context.erasuresOf(reader.reader().feed());
             reader.reader().leaveOut(synced.skips());
             ResponsePump readout = new ResponsePump(site, exchange, query, reader, holding);
             readout.start();
@@ -368,7 +370,7 @@ final class WorkerRequest {
         @Override
         public boolean keep(Reader reader, Collection<ReadPosition> places) {
             if (!query.untilNow()) {
-                site.keptReaders.keep(keyOf(query), reader, places, synced);
+                site.keptReaders.keep(keyOf(query), reader, places, synced, erasuresAtStart);
             }
             return !query.untilNow();
         }

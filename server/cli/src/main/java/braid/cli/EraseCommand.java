@@ -49,9 +49,10 @@ final class EraseCommand extends ClientCommand {
             status = awaitEnd(client, bytes, status);
         }
         ErasureView view = ErasureView.of(table, force, status);
-        String preview = force || waits
+        String preview = force || waits || output().isJson() || status.state() == ErasureState.ERASING
                 ? ""
-                : "\nNothing was changed. Add --force to erase every value that the key has had so far.";
+                : "\n" + KeySearch.describe(client, table, bytes)
+                        + "\nNothing was changed. Add --force to erase every value that the key has had so far.";
         output().print(view, text(status.state(), view) + preview);
     }
 
