@@ -1,5 +1,6 @@
 package braid.erasure;
 
+import java.util.ArrayList;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
@@ -38,7 +39,7 @@ final class Cleanup {
     final List<Erasure> erasures;
     private final NodeContext context;
     private final long id;
-    private @Nullable List<ShardEnd> checkpoints;
+    private final List<ShardEnd> checkpoints = new ArrayList<>();
 
     /** By node, what the last round found, if all were clean. */
     private Map<Integer, Long> spells = Map.of();
@@ -55,9 +56,7 @@ final class Cleanup {
 
     /** Takes the next step, and returns whether no node has the values any more. */
     CompletableFuture<Boolean> step() {
-        List<ShardEnd> known = checkpoints;
-        return (known == null ? checkpointAll().thenCompose(this::askNodes) : askNodes(known))
-                .whenComplete((isOver, error) -> {
+        return checkpointTheRest().thenCompose(all -> askNodes()).whenComplete((isOver, error) -> {
                     if (error != null && Futures.cause(error) instanceof BraidException refusal) {
                         waitingFor = refusal.getMessage();
                     }
@@ -72,9 +71,10 @@ final class Cleanup {
         return awaitsASilentNode;
     }
 
-    private CompletableFuture<List<ShardEnd>> checkpointAll() {
+    /** At first those are all shards, and later the ones that moves have begun meanwhile. */
+    private CompletableFuture<?> checkpointTheRest() {
         Leaders leaders = context.leaders();
-        List<Integer> shards = context.catalog().shardIds();
+        List<Integer> shards = context.catalog().shardIds().stream().filter(shard -> checkpoints.stream().noneMatch(known -> known.shard() == shard)).toList();
         return Futures.all(shards.stream()
                         .map(shard -> leaders.call(new EmptyIntakes(shard)))
                         .toList())
@@ -82,16 +82,16 @@ final class Cleanup {
                         .map(shard -> leaders.call(new CheckpointErasures(shard))
                                 .thenApply(at -> new ShardEnd(shard, at.stamp())))
                         .toList()))
-                .thenApply(all -> checkpoints = all);
+                .thenAccept(checkpoints::addAll);
     }
 
-    private CompletableFuture<Boolean> askNodes(List<ShardEnd> known) {
+    private CompletableFuture<Boolean> askNodes() {
         List<Integer> nodes = context.catalog().members().stream()
                 .map(Schema.Member::node)
                 .sorted()
                 .toList();
         CleanNode request = new CleanNode(
-                id, erasures.stream().map(Erasure::table).distinct().toList(), known, !spells.isEmpty());
+                id, erasures.stream().map(Erasure::table).distinct().toList(), List.copyOf(checkpoints), !spells.isEmpty());
         return Futures.all(nodes.stream()
                         .map(node -> Futures.within(
                                 context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))

@@ -1,5 +1,6 @@
 package braid.erasure;
 
+import java.util.Objects;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
@@ -78,7 +79,7 @@ final class NodeCleaner {
                         .sum();
         List<CompletableFuture<String>> obstacles = new ArrayList<>();
         replicas.forEach(
-                shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
+                shard -> obstacles.add(obstacleInHistory(shard, Objects.requireNonNull(checkpoints.get(shard.id())))));
         obstacles.add(values.remain(request.tables(), checkpoints)
                 .thenApply(any -> any ? "has latest values to rewrite" : ""));
         obstacles.add(strayHistory());
@@ -88,17 +89,15 @@ final class NodeCleaner {
                         all.stream().filter(each -> !each.isEmpty()).findFirst().orElse(""), spell));
     }
 
-    /** Shards are numbered as they begin. One that has begun since the checkpoints has got no erased value, and an older one is retired. */
     private String obstacleToPurge(List<Shard> replicas, Map<Integer, Long> checkpoints) {
         if (shards.replicas().isDiskFull()) {
             return "has a full disk";
         }
-        int newest = checkpoints.keySet().stream().reduce(0, Math::max);
         for (Shard shard : replicas) {
             Long stamp = checkpoints.get(shard.id());
-            if (stamp == null && shard.id() < newest) {
-                return "has yet to remove its replica of shard " + shard.id();
-            } else if (stamp != null && shard.checkpointedStamp() < stamp) {
+            if (stamp == null) {
+                return "has a replica of shard " + shard.id() + ", which is yet to begin or to be removed";
+            } else if (shard.checkpointedStamp() < stamp) {
                 return "has yet to catch up in shard " + shard.id();
             }
         }
