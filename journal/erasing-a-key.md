@@ -65,6 +65,8 @@ To checkpoint only the key's shards and their intakes would spare a large cluste
 
 - **An erasure never ended under a short retention** (seed 5910006 with `-Dbraid.erasures=true`; 5910035 had the same symptom). The journal was asked in each round whether it was at rest, and
   retention's own purges made it say no about every third time. A node now believes the first yes.
+- **With moves, 6 of 40 runs never ended an erasure** (seeds from 5920000). I had assumed that shards enter the map in the order of their numbers, so that an unlisted older one is retired.
+  A cleanup now takes in shards that begin in its midst, and passes over a replica that never had a change. It also waits only for the journal files of its own purge.
 - Seed 5910036 waited for a destroyed node, which is right. The simulated operator now removes it.
 
 ## What is left

@@ -46,6 +46,7 @@ public final class ErasedValueFiles {
     private boolean isLeftOver(ValueFile.Name name, long checkpoint) {
         Shard shard = shards.get(name.shard());
         return shard == null
+                || checkpoint == Stamps.NONE
                 || (name.claim() < checkpoint
                         && new TableValues(shard, name.table())
                                 .files().stream().noneMatch(file -> file.name().equals(name)));

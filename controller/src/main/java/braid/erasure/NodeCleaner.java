@@ -1,6 +1,6 @@
 package braid.erasure;
 
-import java.util.Objects;
+import braid.model.ShardRange;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
@@ -79,7 +79,7 @@ final class NodeCleaner {
                         .sum();
         List<CompletableFuture<String>> obstacles = new ArrayList<>();
         replicas.forEach(
-                shard -> obstacles.add(obstacleInHistory(shard, Objects.requireNonNull(checkpoints.get(shard.id())))));
+                shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
         obstacles.add(values.remain(request.tables(), checkpoints)
                 .thenApply(any -> any ? "has latest values to rewrite" : ""));
         obstacles.add(strayHistory());
@@ -95,13 +95,19 @@ final class NodeCleaner {
         }
         for (Shard shard : replicas) {
             Long stamp = checkpoints.get(shard.id());
-            if (stamp == null) {
+            if (stamp == null && hasOwnChanges(shard)) {
                 return "has a replica of shard " + shard.id() + ", which is yet to begin or to be removed";
-            } else if (shard.checkpointedStamp() < stamp) {
+            } else if (stamp != null && shard.checkpointedStamp() < stamp) {
                 return "has yet to catch up in shard " + shard.id();
             }
         }
         return "";
+    }
+
+    /** The successor of a move that was called off has none, and stays outside the map until it is retired. */
+    private static boolean hasOwnChanges(Shard shard) {
+        return shard.lastLoggedChange()
+                > shard.span().predecessors().stream().mapToLong(ShardRange::until).reduce(Stamps.NONE, Math::max);
     }
 
     private static CompletableFuture<String> obstacleInHistory(Shard shard, long checkpoint) {

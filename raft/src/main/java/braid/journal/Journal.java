@@ -246,8 +246,9 @@ public final class Journal {
     public BooleanSupplier purgeAll() {
         long segment = header.number();
         int lastKept = kept.evictAll();
-        purge();
-        return () -> live.firstKey() > segment && !spares.isErasing() && !kept.hasAnyThrough(lastKept);
+        long erasure = spares.eraseAll(reusable(live.values()));
+        releaseOnceLeft(segment);
+        return () -> live.firstKey() > segment && !spares.isErasing(erasure) && !kept.hasAnyThrough(lastKept);
     }
 
     /** Returns whether the disk lacks room, so that new writes should be refused. Appending is still allowed. */

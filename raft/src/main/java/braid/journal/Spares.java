@@ -7,9 +7,9 @@ import braid.link.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps files ready for the next segments, on a worker of its own, so that a commit never waits for one. */
@@ -28,8 +28,10 @@ final class Spares {
     private final int segmentBytes;
     private final ArrayDeque<SegmentFile> ready = new ArrayDeque<>();
     private final ArrayDeque<SegmentFile> returned = new ArrayDeque<>();
-    /** Files that get zeros in place of their content before they are ready again. */
-    private final Set<SegmentFile> toErase = new HashSet<>();
+    /** Files that get zeros in place of their content before they are ready again, each with the first {@link #eraseAll} that wanted that. */
+    private final Map<SegmentFile, Long> toErase = new HashMap<>();
+
+    private long erasures;
 
     private @Nullable SegmentFile inHand;
     /** The fewest that were ready since the last look for unused files. */
@@ -38,7 +40,7 @@ final class Spares {
     private boolean trimScheduled;
     private int wanted;
     private boolean preparing;
-    private boolean erasesInHand;
+    private @Nullable Long erasureInHand;
     private boolean retryScheduled;
     private boolean full;
 
@@ -79,20 +81,23 @@ final class Spares {
         replenish();
     }
 
-    /** Erases every used file that is here now, and these others once they are given back. */
-    void eraseAll(Collection<SegmentFile> inUse) {
+    /** Erases every used file that is here now, and these others once they are given back. Returns a number for {@link #isErasing}. */
+    long eraseAll(Collection<SegmentFile> inUse) {
+        long erasure = ++erasures;
         returned.addAll(ready);
         ready.clear();
-        toErase.addAll(returned);
-        toErase.addAll(inUse);
+        returned.forEach(file -> toErase.putIfAbsent(file, erasure));
+        inUse.forEach(file -> toErase.putIfAbsent(file, erasure));
         if (inHand != null) {
-            toErase.add(inHand);
+            toErase.putIfAbsent(inHand, erasure);
         }
         replenish();
+        return erasure;
     }
 
-    boolean isErasing() {
-        return !toErase.isEmpty() || (preparing && erasesInHand);
+    boolean isErasing(long erasure) {
+        return toErase.values().stream().anyMatch(wantedBy -> wantedBy <= erasure)
+                || (preparing && erasureInHand != null && erasureInHand <= erasure);
     }
 
     /** Returns the size of the files that are ready, or soon will be without new room. */
@@ -112,15 +117,15 @@ final class Spares {
         preparing = true;
         SegmentFile used = returned.poll();
 
-        boolean erase = toErase.remove(used);
+        erasureInHand = toErase.remove(used);
+        boolean erase = erasureInHand != null;
         inHand = used;
-        erasesInHand = erase;
         Futures.whenDone(host.loop(), worker.submit(() -> prepare(used, erase)), this::onPrepared, host.loop()::fail);
     }
 
     private void onPrepared(@Nullable SegmentFile file) {
         if (file != null) {
-            (toErase.contains(file) ? returned : ready).add(file);
+            (toErase.containsKey(file) ? returned : ready).add(file);
         } else {
             toErase.remove(inHand);
         }
