@@ -1,6 +1,5 @@
 package braid.erasure;
 
-import java.util.ArrayList;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
@@ -12,11 +11,11 @@ import braid.model.BraidException;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.ErasureProtocol.ShardEnd;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,10 +56,10 @@ final class Cleanup {
     /** Takes the next step, and returns whether no node has the values any more. */
     CompletableFuture<Boolean> step() {
         return checkpointTheRest().thenCompose(all -> askNodes()).whenComplete((isOver, error) -> {
-                    if (error != null && Futures.cause(error) instanceof BraidException refusal) {
-                        waitingFor = refusal.getMessage();
-                    }
-                });
+            if (error != null && Futures.cause(error) instanceof BraidException refusal) {
+                waitingFor = refusal.getMessage();
+            }
+        });
     }
 
     String waitingFor() {
@@ -74,7 +73,9 @@ final class Cleanup {
     /** At first those are all shards, and later the ones that moves have begun meanwhile. */
     private CompletableFuture<?> checkpointTheRest() {
         Leaders leaders = context.leaders();
-        List<Integer> shards = context.catalog().shardIds().stream().filter(shard -> checkpoints.stream().noneMatch(known -> known.shard() == shard)).toList();
+        List<Integer> shards = context.catalog().shardIds().stream()
+                .filter(shard -> checkpoints.stream().noneMatch(known -> known.shard() == shard))
+                .toList();
         return Futures.all(shards.stream()
                         .map(shard -> leaders.call(new EmptyIntakes(shard)))
                         .toList())
@@ -91,7 +92,10 @@ final class Cleanup {
                 .sorted()
                 .toList();
         CleanNode request = new CleanNode(
-                id, erasures.stream().map(Erasure::table).distinct().toList(), List.copyOf(checkpoints), !spells.isEmpty());
+                id,
+                erasures.stream().map(Erasure::table).distinct().toList(),
+                List.copyOf(checkpoints),
+                !spells.isEmpty());
         return Futures.all(nodes.stream()
                         .map(node -> Futures.within(
                                 context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))

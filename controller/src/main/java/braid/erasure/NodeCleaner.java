@@ -1,12 +1,12 @@
 package braid.erasure;
 
-import braid.model.ShardRange;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
 import braid.erasure.CleanupProtocol.NodeCleanness;
 import braid.history.History;
 import braid.link.Futures;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
@@ -107,7 +107,9 @@ final class NodeCleaner {
     /** The successor of a move that was called off has none, and stays outside the map until it is retired. */
     private static boolean hasOwnChanges(Shard shard) {
         return shard.lastLoggedChange()
-                > shard.span().predecessors().stream().mapToLong(ShardRange::until).reduce(Stamps.NONE, Math::max);
+                > shard.span().predecessors().stream()
+                        .mapToLong(ShardRange::until)
+                        .reduce(Stamps.NONE, Math::max);
     }
 
     private static CompletableFuture<String> obstacleInHistory(Shard shard, long checkpoint) {

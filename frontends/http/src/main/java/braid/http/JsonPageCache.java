@@ -77,7 +77,14 @@ final class JsonPageCache {
             return null;
         }
         Key key = new Key(
-                after, batch.cursor(), page.rawBytes(), page.lineage(), Math.min(most, changes), format, streams, batch.skipped());
+                after,
+                batch.cursor(),
+                page.rawBytes(),
+                page.lineage(),
+                Math.min(most, changes),
+                format,
+                streams,
+                batch.skipped());
         Excerpt known = young.getOrDefault(key, old.get(key));
         return known != null ? known : make(batch, key);
     }
@@ -109,7 +116,14 @@ final class JsonPageCache {
         }
         if (more) {
             cutAt = new Key(
-                    cursor.position(), key.pageEnd, key.rawBytes, key.lineage, key.most, key.format, key.streams, key.skipped);
+                    cursor.position(),
+                    key.pageEnd,
+                    key.rawBytes,
+                    key.lineage,
+                    key.most,
+                    key.format,
+                    key.streams,
+                    key.skipped);
             rest = change;
         }
         keep(key, made);

@@ -1,12 +1,11 @@
 package braid.http;
 
-import java.util.function.ToLongFunction;
-import braid.model.Feed;
 import braid.client.BraidClient;
 import braid.client.Reader;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.model.Cursor;
+import braid.model.Feed;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.Synced;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,19 +1,20 @@
 package braid.cli;
 
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.model.BraidException;
+import braid.model.Table;
+import braid.model.Words;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
-import braid.model.BraidException;
-import braid.model.Words;
-import braid.model.Table;
-import braid.wire.Bytes;
-import braid.client.Start;
-import braid.client.ReadOptions;
-import braid.client.Change;
-import braid.client.Batch;
-import braid.client.Reader;
-import braid.client.BraidClient;
+import java.util.Set;
+
 /** Looks for a key's values for a few seconds, so that the preview of an erasure shows a key that is mistyped. */
 final class KeySearch {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -37,7 +38,8 @@ final class KeySearch {
         ReadOptions options = table.pinned() ? all.wholeFeed() : all.partition(table.partitionOf(key));
         KeySearch search = new KeySearch(client, key);
         boolean isWhole = search.read(options.from(Start.earliest()))
-                && (client.await(client.admin().tablesKeepingLatest(List.of(name))).isEmpty()
+                && (client.await(client.admin().tablesKeepingLatest(List.of(name)))
+                                .isEmpty()
                         || search.read(options.from(Start.snapshot())));
         String values = Words.count(search.found.size(), "value");
         return isWhole

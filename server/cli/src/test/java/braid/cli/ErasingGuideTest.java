@@ -48,7 +48,8 @@ final class ErasingGuideTest {
             shell.run("put", "customers", "bob", "Paris ".repeat(100)).succeeded();
             assertThat(run(shell, "braid tail customers --from snapshot --until-now"))
                     .contains(VALUE);
-            assertThat(run(shell, "braid erase customers ada")).contains("No erasure", "get 2 values of this key.", "Nothing was changed");
+            assertThat(run(shell, "braid erase customers ada"))
+                    .contains("No erasure", "get 2 values of this key.", "Nothing was changed");
             shell.run("erase", "customers", "ada", "--wait").failedWith(ErrorCode.CONFLICT, "No erasure");
 
             // Erasing another key of the partition ends the file of history, and clears the journals.
