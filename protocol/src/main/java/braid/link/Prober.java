@@ -207,7 +207,8 @@ final class Prober implements Liveness {
 
     /** A client's surge may be the copies that it sends round the narrow place. */
     private boolean isSurging() {
-        return (link.traffic.isSurging() || links.traffic.isSurging()) && links.hello().node() != LinkProtocol.CLIENT;
+        return (link.traffic.isSurging() || links.traffic.isSurging())
+                && links.hello().node() != LinkProtocol.CLIENT;
     }
 
     private void noteSending() {
