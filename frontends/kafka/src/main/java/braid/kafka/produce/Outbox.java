@@ -31,8 +31,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Takes the batches of all idempotent producers to their intakes, in one request for each turn of the loop.
- * An intake makes its rounds on the tick, so to wait for one here as well would only add to the wait.
+ * Takes the batches of all idempotent producers to their intakes. An intake makes its rounds on the tick, so to wait for one here
+ * as well would only add to the wait. Instead, requests keep further apart the more of them are unanswered. That spreads them over
+ * the time that an answer takes, so each round finds the latest batches.
  *
  * <p>Under load it makes producers wait, and never refuses. A refusal puts every later batch out of
  * turn, and a producer then resends them one at a time, which is slower than the load that caused it.
@@ -47,7 +48,10 @@ public final class Outbox {
     private static final long SENT_BYTES = 3L * KafkaProtocol.PRODUCE_BYTES;
 
     /** With so many requests unanswered, an intake is no quicker for more. */
-    private static final int SENT_REQUESTS = 8;
+    private static final int SENT_REQUESTS = 32;
+
+    /** Each unanswered request adds this to the pause before the next. The last is reached if answers take a tenth of a second. */
+    private static final long APART_MICROS = 100;
 
     private static final long STALL_PAUSE_MICROS = 50_000;
 
@@ -86,6 +90,8 @@ public final class Outbox {
         /** Until when a request that has failed still counts as owed. */
         long owedUntil = Long.MIN_VALUE;
 
+        long lastSentAt;
+        boolean keepsApart;
         boolean isWatched;
         boolean awaitsSuccessors;
 
@@ -215,7 +221,8 @@ public final class Outbox {
                     && queue.late.isEmpty()
                     && !queue.unsent.isEmpty()
                     && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
-                    && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES) {
+                    && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES
+ && !mustKeepApart(queue)) {
                 // The deadline is fixed first, so that a pause in between is noticed.
                 LeaderTime deadline = queue.deadlines.next();
                 if (context.isWaking()) {
@@ -230,6 +237,21 @@ public final class Outbox {
                 watch(queue);
             }
         });
+    }
+
+    private boolean mustKeepApart(ToIntake queue) {
+        long early = queue.lastSentAt + queue.sent.size() * APART_MICROS - loop.nowMicros();
+        if (queue.sent.isEmpty() || early <= 0) {
+            return false;
+        }
+        if (!queue.keepsApart) {
+            queue.keepsApart = true;
+            loop.schedule(early, () -> {
+                queue.keepsApart = false;
+                flush();
+            });
+        }
+        return true;
     }
 
     private boolean isSilent(IntakeId intake, ToIntake queue) {
@@ -297,6 +319,7 @@ public final class Outbox {
             queue.owingSince = sentAt;
         }
         queue.sent.add(load);
+        queue.lastSentAt = sentAt;
         load.entries.forEach(entry -> entry.errand.onSent(queue.deadlines.lapseAt()));
         List<ProducerBatch> batches = load.entries.stream().map(Entry::batch).toList();
         Futures.whenDone(
