@@ -103,10 +103,12 @@ public final class Proposer {
             }
             gathered.add(write);
             gatheredBytes += weightOf(write.batch);
-            if (!hasWaited) {
+            // An intake's part comes two commits after its tick, and so with no round of the proxies.
+            boolean isOutOfStep = hasWaited || Batch.isPermanent(write.batch.session());
+            if (!isOutOfStep) {
                 leading.flushAfterProxies(Proposer.this, write.sender);
             }
-            if (hasWaited || gatheredBytes >= ENTRY_BYTES) {
+            if (isOutOfStep || gatheredBytes >= ENTRY_BYTES) {
                 leading.flushNow(Proposer.this);
             }
         }
