@@ -351,12 +351,21 @@ final class HostedReplica implements Replica {
 
     @Override
     public CompletableFuture<Boolean> confirmLeadership() {
+        return confirmThrough(raft.log().lastIndex());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmCommitted() {
+        return confirmThrough(raft.commitIndex());
+    }
+
+    private CompletableFuture<Boolean> confirmThrough(long index) {
         if (!isLeader()) {
             return CompletableFuture.completedFuture(false);
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         confirmations.add(new Confirmation(
-                term(), drive(Raft::askForConfirmation), raft.log().lastIndex(), result));
+                term(), drive(Raft::askForConfirmation), index, result));
         return result;
     }
 

@@ -66,6 +66,9 @@ public interface Replica {
      */
     CompletableFuture<Boolean> confirmLeadership();
 
+    /** Does the same, but waits only for the entries that are committed by now. No later one can have been acknowledged. */
+    CompletableFuture<Boolean> confirmCommitted();
+
     /** Saves the state as it was after an applied entry, so that the log up to there can go. Completes when durable. */
     CompletableFuture<Void> checkpoint(long index, Bytes state);
 

@@ -103,9 +103,9 @@ public final class ChangedEnds {
         return slots;
     }
 
-    /** A leader that is deposed unawares would give an old end. This costs no log entry. */
+    /** A leader that is deposed unawares would give an old end. This costs no log entry, and waits for no sync. */
     private static CompletableFuture<Void> requireLeadership(Shard shard) {
-        return shard.replica().confirmLeadership().thenAccept(leads -> {
+        return shard.replica().confirmCommitted().thenAccept(leads -> {
             if (!leads) {
                 throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.");
             }
