@@ -178,6 +178,8 @@ public final class ProducerSequences {
     private final NodeContext context;
     private final Shard shard;
     private final String prefix;
+    private final String lostMarksKey;
+    private final String lostChangesKey;
     private final ProducerRoster roster;
     private final EvictedProducers forgotten;
     private final SequenceGaps gaps = new SequenceGaps();
@@ -191,6 +193,8 @@ public final class ProducerSequences {
     /** Keeps its registers under a prefix. */
     public ProducerSequences(NodeContext context, Shard shard, String prefix, ProducerRoster roster) {
         this.prefix = prefix;
+        this.lostMarksKey = prefix + LOST_MARKS;
+        this.lostChangesKey = prefix + LOST_CHANGES;
         this.roster = roster;
         this.context = context;
         this.shard = shard;
@@ -224,7 +228,7 @@ public final class ProducerSequences {
 
     /** Returns the put that ends every producer with a mark, and every other that began before so many recoveries. */
     Put loss(long now, int recoveries) {
-        return new Put(prefix + LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
+        return new Put(lostChangesKey, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
     }
 
     /** Returns true for a producer's next batch and false for a repeat, and throws for any other. */
@@ -439,9 +443,14 @@ public final class ProducerSequences {
     }
 
     private static long[] before(ProducerBatch batch, long[] prints) {
-        return Arrays.stream(prints)
-                .filter(print -> isBefore((int) (print >>> 32), batch.sequence()))
-                .toArray();
+        long[] kept = new long[prints.length];
+        int count = 0;
+        for (long print : prints) {
+            if (isBefore((int) (print >>> 32), batch.sequence())) {
+                kept[count++] = print;
+            }
+        }
+        return Arrays.copyOf(kept, count);
     }
 
     private static long[] append(long[] earlier, long last) {
@@ -584,7 +593,12 @@ public final class ProducerSequences {
 
     /** Returns the stamp of the entry that recorded the last loss, or 0. */
     private long lastLoss() {
-        return losses().mapToLong(Register::stamp).max().orElse(0);
+        return Math.max(stampOf(lostMarksKey), stampOf(lostChangesKey));
+    }
+
+    private long stampOf(String key) {
+        Register stored = shard.registers().get(key);
+        return stored == null ? 0 : stored.stamp();
     }
 
     private Stream<Register> losses() {

@@ -362,8 +362,8 @@ record RecordFingerprints(
     }
 
     private static int[] lastOf(int[] first, int[] second, int most) {
-        return IntStream.concat(Arrays.stream(first), Arrays.stream(second))
-                .skip(Math.max(0, first.length + second.length - most))
-                .toArray();
+        int[] both = Arrays.copyOf(first, first.length + second.length);
+        System.arraycopy(second, 0, both, first.length, second.length);
+        return Arrays.copyOfRange(both, Math.max(0, both.length - most), both.length);
     }
 }
