@@ -32,7 +32,9 @@ final class FrontendTarget implements Target {
     enum Use {
         READ,
         WRITE,
-        BOTH
+        BOTH,
+        /** Everything, in a topic that a Kafka client creates. That takes a {@link KafkaTarget}. */
+        TOPIC
     }
 
     private static final String FEED = "all-tables";

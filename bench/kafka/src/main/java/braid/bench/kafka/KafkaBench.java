@@ -5,6 +5,7 @@ import braid.bench.crew.Crew;
 import braid.bench.run.BenchRun;
 import braid.bench.run.Report;
 import braid.bench.run.RunOptions;
+import braid.bench.system.Target;
 import braid.bench.workload.Workload;
 import braid.model.BraidException;
 import java.io.OutputStream;
@@ -46,8 +47,8 @@ public final class KafkaBench implements Callable<Integer> {
 
     @Option(
             names = "--braid-door",
-            paramLabel = "read|write|both",
-            description = "Start Braid instead, and use the same Kafka clients for this part of the work.")
+            paramLabel = "read|write|both|topic",
+            description = "Start Braid instead, and use the same Kafka clients for this part of the work. With topic they create one, as they do in Kafka.")
     FrontendTarget.@Nullable Use frontend;
 
     @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every Braid node.")
@@ -96,13 +97,16 @@ public final class KafkaBench implements Callable<Integer> {
             var options =
                     new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
-                    FrontendTarget target = new FrontendTarget(workload, frontend, nodes, tuning)) {
+                    Target target = frontend == FrontendTarget.Use.TOPIC
+ ? new KafkaTarget(workload, new KafkaTarget.Cluster("A topic in Braid", nodes, nodes.kafkaServers(), Map.of()), tuning)
+ : new FrontendTarget(workload, frontend, nodes, tuning)) {
                 return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
         try (Brokers brokers = new Brokers(Files.createTempDirectory(dir, "kafka-"), workload.nodes(), port, tuning)) {
             brokers.start();
-            try (KafkaTarget target = new KafkaTarget(workload, brokers, tuning)) {
+            var kafka = new KafkaTarget.Cluster("Kafka", brokers, brokers.servers(), tuning.of("topic"));
+            try (KafkaTarget target = new KafkaTarget(workload, kafka, tuning)) {
                 return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }

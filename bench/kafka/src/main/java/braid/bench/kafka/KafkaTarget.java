@@ -26,18 +26,21 @@ final class KafkaTarget implements Target, Logs {
     private static final int REPLICAS = 3;
     private static final long START_NANOS = Duration.ofMinutes(2).toNanos();
 
+    /** Kafka's brokers, or Braid's frontends. */
+    record Cluster(String name, Processes brokers, String servers, Map<String, String> topicSettings) {}
+
     private final Workload workload;
-    private final Brokers brokers;
+    private final Cluster cluster;
     private final Tuning tuning;
     private final Producers producers = new Producers();
 
-    KafkaTarget(Workload workload, Brokers brokers, Tuning tuning) throws InterruptedException, ExecutionException {
+    KafkaTarget(Workload workload, Cluster cluster, Tuning tuning) throws InterruptedException, ExecutionException {
         this.workload = workload;
-        this.brokers = brokers;
+        this.cluster = cluster;
         this.tuning = tuning;
         try (Admin admin = Admin.create(settings("admin"))) {
             awaitBrokers(admin);
-            Map<String, String> settings = new HashMap<>(tuning.of("topic"));
+            Map<String, String> settings = new HashMap<>(cluster.topicSettings);
             settings.put("retention.ms", Long.toString(Math.round(workload.retention() * 1000)));
             NewTopic topic = new NewTopic(TOPIC, workload.streams(), (short) REPLICAS);
             admin.createTopics(List.of(topic.configs(settings))).all().get();
@@ -55,7 +58,7 @@ final class KafkaTarget implements Target, Logs {
 
     @Override
     public String description() {
-        return "Kafka " + tuning;
+        return cluster.name + " " + tuning;
     }
 
     @Override
@@ -122,7 +125,7 @@ final class KafkaTarget implements Target, Logs {
 
     @Override
     public Optional<Processes> processes() {
-        return Optional.of(brokers);
+        return Optional.of(cluster.brokers);
     }
 
     @Override
@@ -132,14 +135,14 @@ final class KafkaTarget implements Target, Logs {
 
     private Map<String, Object> settings(String part) {
         Map<String, Object> settings = new HashMap<>(tuning.of(part));
-        settings.put("bootstrap.servers", brokers.servers());
+        settings.put("bootstrap.servers", cluster.servers);
         return settings;
     }
 
     private void awaitBrokers(Admin admin) throws InterruptedException, ExecutionException {
         long start = System.nanoTime();
-        while (admin.describeCluster().nodes().get().size() < brokers.count()) {
-            Optional<String> crash = brokers.findCrash();
+        while (admin.describeCluster().nodes().get().size() < cluster.brokers.count()) {
+            Optional<String> crash = cluster.brokers.findCrash();
             if (crash.isPresent() || System.nanoTime() - start > START_NANOS) {
                 throw new BraidException(ErrorCode.TIMED_OUT, crash.orElse("Not all brokers have started."));
             }
