@@ -116,11 +116,11 @@ public final class Proxy {
         ownAnswers = listener;
     }
 
-    /** Passes on an intake's part. That has waited for a tick in its intake, so it waits for no other senders here. */
+    /** Passes a batch on with the next tick. A part of this node calls it for a permanent session. */
     public void submit(Batch batch) {
         sendOn(0, batch);
         batchesForwarded++;
-        forwarding.flushSoon();
+        forwarding.heard(this);
     }
 
     private CompletableFuture<Time> tellBeat(Link asker, ReadBeat read) {

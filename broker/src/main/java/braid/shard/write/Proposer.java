@@ -103,12 +103,10 @@ public final class Proposer {
             }
             gathered.add(write);
             gatheredBytes += weightOf(write.batch);
-            // An intake's part comes two commits after its tick, and so with no round of the proxies.
-            boolean isOutOfStep = hasWaited || Batch.isPermanent(write.batch.session());
-            if (!isOutOfStep) {
+            if (!hasWaited) {
                 leading.flushAfterProxies(Proposer.this, write.sender);
             }
-            if (isOutOfStep || gatheredBytes >= ENTRY_BYTES) {
+            if (hasWaited || gatheredBytes >= ENTRY_BYTES) {
                 leading.flushNow(Proposer.this);
             }
         }
