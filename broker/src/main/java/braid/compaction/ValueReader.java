@@ -7,6 +7,7 @@ import braid.host.HeapShare;
 import braid.host.Host;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
+import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
@@ -84,7 +85,8 @@ final class ValueReader {
 
     CompletableFuture<SnapshotRows> read(Shard shard, SnapshotScan.Query query) {
         int maxBytes = context.config().tuning().pageBytes();
-        return scan(shard, query.endPartition(), scan -> scan.read(query, maxBytes))
+        ErasedKeys erased = shard.erased();
+        return scan(shard, query.endPartition(), scan -> scan.read(query, maxBytes, erased))
                 .thenCompose(found -> {
                     found.pieces().forEach(piece -> rowsRead += piece.changes());
                     return shards.paceHistory(found.pieces())
