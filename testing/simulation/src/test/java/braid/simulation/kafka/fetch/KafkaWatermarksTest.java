@@ -248,6 +248,28 @@ final class KafkaWatermarksTest extends Story {
         network.heal();
     }
 
+    @Test
+    void endDoesNotWaitForAWriteThatIsNotCommitted() {
+        begin("");
+        String key = keyOfStream(0);
+        save(key);
+        while (offsets[0] == 0) {
+            fetch();
+        }
+        maxWaitMillis = 0;
+        assertThat(world.await(send(new long[] {1})).get(0).highWatermark()).isOne();
+
+        IntStream.range(0, 3).forEach(id -> node(id).host.disk().setStalled(true));
+        writer.write(orders, key, "value");
+        world.runFor(50_000);
+
+        assertThat(world.await(send(new long[] {1})).get(0).highWatermark()).isOne();
+        assertThat(writer.isDone()).isFalse();
+        IntStream.range(0, 3).forEach(id -> node(id).host.disk().setStalled(false));
+        world.runUntil(writer::isDone);
+        assertThat(world.await(send(new long[] {1})).get(0).highWatermark()).isEqualTo(2);
+    }
+
     /** A shard that lags can still put records before another's acknowledged one. */
     @Test
     void endLiesBeyondEachAcknowledgedRecordThoughItsShardsAreNotInStep() {
