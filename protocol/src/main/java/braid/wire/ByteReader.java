@@ -109,6 +109,14 @@ public final class ByteReader {
         return values;
     }
 
+    public int[] readInts() {
+        int[] values = new int[readCount(Long.BYTES)];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = readInt();
+        }
+        return values;
+    }
+
     /** Reads a length, or a count of things that take a byte or more each, and checks that so much is left. */
     public int readLength() {
         long length = readVarint();

@@ -127,6 +127,13 @@ public final class ByteWriter {
         }
     }
 
+    public void writeInts(int[] values) {
+        writeVarint(values.length);
+        for (int value : values) {
+            writeSigned(value);
+        }
+    }
+
     public void writeRaw(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, array, size, length);

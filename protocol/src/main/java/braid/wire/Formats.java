@@ -42,7 +42,7 @@ final class Formats {
         } else if (type == long[].class) {
             return new Plain(new long[0], (out, value) -> out.writeLongs((long[]) value), ByteReader::readLongs);
         } else if (type == int[].class) {
-            return new Plain(new int[0], (out, value) -> writeInts(out, (int[]) value), Formats::readInts);
+            return new Plain(new int[0], (out, value) -> out.writeInts((int[]) value), ByteReader::readInts);
         } else if (type.isEnum()) {
             return enumOf(type.getEnumConstants());
         } else if (type.isSealed()) {
@@ -85,21 +85,6 @@ final class Formats {
             }
             return constant;
         });
-    }
-
-    private static void writeInts(ByteWriter out, int[] values) {
-        out.writeVarint(values.length);
-        for (int value : values) {
-            out.writeSigned(value);
-        }
-    }
-
-    private static int[] readInts(ByteReader in) {
-        int[] values = new int[in.readCount(Long.BYTES)];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = in.readInt();
-        }
-        return values;
     }
 
     private static void writeText(ByteWriter out, String text) {

@@ -7,11 +7,13 @@ import braid.shard.Registers;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.wire.Records;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Fields;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * What a block says of the Kafka producers whose changes it holds. It takes effect in the same entry as those changes, so
@@ -40,7 +42,21 @@ public record ProducerMarks(List<Put> puts, List<BatchStart> starts) {
     public record BatchStart(String key, int number, int change, long base, int generation, int connection) {}
 
     /** The Kafka offset of the batch that begins with a producer's number. */
-    public record BatchOffset(int number, long offset, int generation) {}
+    public record BatchOffset(int number, long offset, int generation) {
+static final Fields<BatchOffset> FIELDS = new Fields<>() {
+@Override
+public void write(ByteWriter out, BatchOffset batch) {
+out.writeSigned(batch.number);
+out.writeSigned(batch.offset);
+out.writeSigned(batch.generation);
+}
+
+@Override
+public BatchOffset read(ByteReader in) {
+return new BatchOffset(in.readInt(), in.readSigned(), in.hasRemaining() ? in.readInt() : 0);
+}
+};
+}
 
     /**
      * What a register holds.
@@ -68,7 +84,7 @@ public record ProducerMarks(List<Put> puts, List<BatchStart> starts) {
                     lastOf(all, Math.max(KEPT_OFFSETS, starts.size())),
                     via,
                     moved,
-                    lastOf(left.stream().distinct().toList(), 2 * KEPT_OFFSETS));
+                    left.isEmpty() ? left : lastOf(left.stream().distinct().toList(), 2 * KEPT_OFFSETS));
         }
 
         private static List<BatchOffset> lastOf(List<BatchOffset> all, int most) {
@@ -79,7 +95,9 @@ public record ProducerMarks(List<Put> puts, List<BatchStart> starts) {
     /** Returns the offsets in a register. They end with all those of the last entry that added any. */
     public static List<BatchOffset> offsetsIn(Registers registers, String key) {
         Stored stored = storedIn(registers, key);
-        return Stream.concat(stored.earlier.stream(), stored.offsets.stream()).toList();
+        List<BatchOffset> all = new ArrayList<>(stored.earlier);
+ all.addAll(stored.offsets);
+ return all;
     }
 
     private static Stored storedIn(Registers registers, String key) {

@@ -8,6 +8,10 @@ import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.protocol.KafkaProtocol.Outcome;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.ProducerConnection.Answered;
+import braid.shard.session.ProducerMarks.BatchOffset;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -31,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Samples are made from each record's declaration, so a component that its {@link Fields} forget fails here. */
 class FieldsTest {
     private static final int SAMPLES = 50;
+    private static final String SPAN = "braid.topic.producer.RecordFingerprints$Span";
 
     record Forgetful(long kept, boolean addedLater) {
         static final Fields<Forgetful> FIELDS = new Fields<>() {
@@ -75,6 +80,19 @@ class FieldsTest {
     }
 
     @Test
+    void storedRecordsOfEarlierReleasesReadAsDeclared() throws ClassNotFoundException {
+        record FirstBatchOffset(int number, long offset) {}
+        record FirstSpan(int records, long earliest, long millis) {}
+
+        assertReadAsDeclared(BatchOffset.class, Records.encode(FirstBatchOffset.class, new FirstBatchOffset(3, 4)));
+        assertReadAsDeclared(Class.forName(SPAN), Records.encode(FirstSpan.class, new FirstSpan(3, 4, 5)));
+    }
+
+    private static void assertReadAsDeclared(Class<?> type, Bytes stored) {
+        assertThat(Records.decode(type, stored)).isEqualTo(new RecordFormat(type).read(stored.reader()));
+    }
+
+    @Test
     void aForgottenComponentIsNoticed() {
         assertThatThrownBy(() -> everyComponentComesBack(Forgetful.class))
                 .isInstanceOf(AssertionError.class)
@@ -86,6 +104,11 @@ class FieldsTest {
         return List.of(
                 Batch.class,
                 Ack.class,
+                ProducerBatch.class,
+                Answered.class,
+                Outcome.class,
+                BatchOffset.class,
+                Class.forName(SPAN),
                 Piece.class,
                 PeerMessage.class,
                 RaftMessage.class,
