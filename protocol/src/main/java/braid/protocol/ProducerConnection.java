@@ -32,21 +32,21 @@ public record ProducerConnection(long id, Client client, Answered answered) {
     public record Answered(int epoch, int savedFrom, int savedTo, int[] refused, int failedBeside) {
         public static final int NO_NUMBER = -1;
 
-static final Fields<Answered> FIELDS = new Fields<>() {
-@Override
-public void write(ByteWriter out, Answered answered) {
-out.writeSigned(answered.epoch);
-out.writeSigned(answered.savedFrom);
-out.writeSigned(answered.savedTo);
-out.writeInts(answered.refused);
-out.writeSigned(answered.failedBeside);
-}
+        static final Fields<Answered> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Answered answered) {
+                out.writeSigned(answered.epoch);
+                out.writeSigned(answered.savedFrom);
+                out.writeSigned(answered.savedTo);
+                out.writeInts(answered.refused);
+                out.writeSigned(answered.failedBeside);
+            }
 
-@Override
-public Answered read(ByteReader in) {
-return new Answered(in.readInt(), in.readInt(), in.readInt(), in.readInts(), in.readInt());
-}
-};
+            @Override
+            public Answered read(ByteReader in) {
+                return new Answered(in.readInt(), in.readInt(), in.readInt(), in.readInts(), in.readInt());
+            }
+        };
 
         public static Answered nothingIn(int epoch) {
             return new Answered(epoch, 0, 0, new int[0], NO_NUMBER);

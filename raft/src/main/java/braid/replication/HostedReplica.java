@@ -364,8 +364,7 @@ final class HostedReplica implements Replica {
             return CompletableFuture.completedFuture(false);
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        confirmations.add(new Confirmation(
-                term(), drive(Raft::askForConfirmation), index, result));
+        confirmations.add(new Confirmation(term(), drive(Raft::askForConfirmation), index, result));
         return result;
     }
 

@@ -6,10 +6,10 @@ import braid.model.Stamps;
 import braid.shard.Registers;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
-import braid.wire.Records;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
+import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,20 +43,20 @@ public record ProducerMarks(List<Put> puts, List<BatchStart> starts) {
 
     /** The Kafka offset of the batch that begins with a producer's number. */
     public record BatchOffset(int number, long offset, int generation) {
-static final Fields<BatchOffset> FIELDS = new Fields<>() {
-@Override
-public void write(ByteWriter out, BatchOffset batch) {
-out.writeSigned(batch.number);
-out.writeSigned(batch.offset);
-out.writeSigned(batch.generation);
-}
+        static final Fields<BatchOffset> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, BatchOffset batch) {
+                out.writeSigned(batch.number);
+                out.writeSigned(batch.offset);
+                out.writeSigned(batch.generation);
+            }
 
-@Override
-public BatchOffset read(ByteReader in) {
-return new BatchOffset(in.readInt(), in.readSigned(), in.hasRemaining() ? in.readInt() : 0);
-}
-};
-}
+            @Override
+            public BatchOffset read(ByteReader in) {
+                return new BatchOffset(in.readInt(), in.readSigned(), in.hasRemaining() ? in.readInt() : 0);
+            }
+        };
+    }
 
     /**
      * What a register holds.
@@ -96,8 +96,8 @@ return new BatchOffset(in.readInt(), in.readSigned(), in.hasRemaining() ? in.rea
     public static List<BatchOffset> offsetsIn(Registers registers, String key) {
         Stored stored = storedIn(registers, key);
         List<BatchOffset> all = new ArrayList<>(stored.earlier);
- all.addAll(stored.offsets);
- return all;
+        all.addAll(stored.offsets);
+        return all;
     }
 
     private static Stored storedIn(Registers registers, String key) {

@@ -72,23 +72,30 @@ record RecordFingerprints(
             boolean hasEqualRecords,
             int undatedFirst,
             boolean isRedated) {
-static final Fields<Span> FIELDS = new Fields<>() {
-@Override
-public void write(ByteWriter out, Span span) {
-out.writeSigned(span.records);
-out.writeSigned(span.earliest);
-out.writeSigned(span.millis);
-out.writeByte(span.lostItsEnd ? 1 : 0);
-out.writeByte(span.hasEqualRecords ? 1 : 0);
-out.writeSigned(span.undatedFirst);
-out.writeByte(span.isRedated ? 1 : 0);
-}
+        static final Fields<Span> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Span span) {
+                out.writeSigned(span.records);
+                out.writeSigned(span.earliest);
+                out.writeSigned(span.millis);
+                out.writeByte(span.lostItsEnd ? 1 : 0);
+                out.writeByte(span.hasEqualRecords ? 1 : 0);
+                out.writeSigned(span.undatedFirst);
+                out.writeByte(span.isRedated ? 1 : 0);
+            }
 
-@Override
-public Span read(ByteReader in) {
-return new Span(in.readInt(), in.readSigned(), in.readSigned(), in.hasRemaining() && in.readByte() != 0, in.hasRemaining() && in.readByte() != 0, in.hasRemaining() ? in.readInt() : 0, in.hasRemaining() && in.readByte() != 0);
-}
-};
+            @Override
+            public Span read(ByteReader in) {
+                return new Span(
+                        in.readInt(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.hasRemaining() && in.readByte() != 0,
+                        in.hasRemaining() && in.readByte() != 0,
+                        in.hasRemaining() ? in.readInt() : 0,
+                        in.hasRemaining() && in.readByte() != 0);
+            }
+        };
 
         static Span whole(int records) {
             return new Span(records, 0, -1, false, false, 0, false);

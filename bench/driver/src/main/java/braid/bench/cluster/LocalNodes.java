@@ -122,7 +122,9 @@ public final class LocalNodes implements Processes, AutoCloseable {
 
     /** Returns the addresses of all Kafka frontends. */
     public String kafkaServers() {
-        return IntStream.range(0, cluster.size()).mapToObj(cluster::kafkaAddress).collect(Collectors.joining(","));
+        return IntStream.range(0, cluster.size())
+                .mapToObj(cluster::kafkaAddress)
+                .collect(Collectors.joining(","));
     }
 
     public Credentials credentials() {

@@ -48,7 +48,8 @@ public final class KafkaBench implements Callable<Integer> {
     @Option(
             names = "--braid-door",
             paramLabel = "read|write|both|topic",
-            description = "Start Braid instead, and use the same Kafka clients for this part of the work. With topic they create one, as they do in Kafka.")
+            description =
+                    "Start Braid instead, and use the same Kafka clients for this part of the work. With topic they create one, as they do in Kafka.")
     FrontendTarget.@Nullable Use frontend;
 
     @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every Braid node.")
@@ -98,8 +99,11 @@ public final class KafkaBench implements Callable<Integer> {
                     new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
                     Target target = frontend == FrontendTarget.Use.TOPIC
- ? new KafkaTarget(workload, new KafkaTarget.Cluster("A topic in Braid", nodes, nodes.kafkaServers(), Map.of()), tuning)
- : new FrontendTarget(workload, frontend, nodes, tuning)) {
+                            ? new KafkaTarget(
+                                    workload,
+                                    new KafkaTarget.Cluster("A topic in Braid", nodes, nodes.kafkaServers(), Map.of()),
+                                    tuning)
+                            : new FrontendTarget(workload, frontend, nodes, tuning)) {
                 return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }

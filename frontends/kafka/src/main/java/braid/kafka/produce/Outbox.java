@@ -222,7 +222,7 @@ public final class Outbox {
                     && !queue.unsent.isEmpty()
                     && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
                     && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES
- && !mustKeepApart(queue)) {
+                    && !mustKeepApart(queue)) {
                 // The deadline is fixed first, so that a pause in between is noticed.
                 LeaderTime deadline = queue.deadlines.next();
                 if (context.isWaking()) {

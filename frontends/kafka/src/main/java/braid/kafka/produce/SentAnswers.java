@@ -87,7 +87,9 @@ public final class SentAnswers {
                 batch.epoch,
                 earlier.savedTo() == batch.sequence ? earlier.savedFrom() : batch.sequence,
                 (batch.sequence + batch.count) & Integer.MAX_VALUE,
-                earlier.refused().length == 0 ? earlier.refused() : otherRefusals(earlier, batch).toArray(),
+                earlier.refused().length == 0
+                        ? earlier.refused()
+                        : otherRefusals(earlier, batch).toArray(),
                 requestFailed ? batch.sequence : Answered.NO_NUMBER);
     }
 
