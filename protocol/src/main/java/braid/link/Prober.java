@@ -29,6 +29,11 @@ final class Prober implements Liveness {
     /** A full link is not quickly filled further, so its echoes may be only this much later than its quickest. */
     private static final long LATE_MICROS = 75_000;
 
+    /** Steady traffic stays well below these factors. That of one link can come in lumps, as it does for a spare follower. */
+    private static final double SURGE_OF_A_LINK = 2;
+
+    private static final double SURGE_OF_ALL_LINKS = 1.5;
+
     private final Link link;
     private final Links links;
     private final AnswerTimeout.Peak roundTrips = new AnswerTimeout.Peak();
@@ -207,7 +212,7 @@ final class Prober implements Liveness {
 
     /** A client's surge may be the copies that it sends round the narrow place. */
     private boolean isSurging() {
-        return (link.traffic.isSurging() || links.traffic.isSurging())
+        return (link.traffic.hasRisenBy(SURGE_OF_A_LINK) || links.traffic.hasRisenBy(SURGE_OF_ALL_LINKS))
                 && links.hello().node() != LinkProtocol.CLIENT;
     }
 

@@ -7,9 +7,6 @@ final class Traffic {
 
     private static final int EARLIER_SWEEPS = 20;
 
-    /** Steady traffic stays below this many times its mean. */
-    private static final double SURGE = 1.25;
-
     private final long[] bytes = new long[RECENT_SWEEPS + EARLIER_SWEEPS];
     private int present;
 
@@ -22,9 +19,9 @@ final class Traffic {
         bytes[present] += moved;
     }
 
-    /** Returns whether it has just moved clearly more than in the second before. */
-    boolean isSurging() {
-        return meanOf(0, RECENT_SWEEPS) > SURGE * meanOf(RECENT_SWEEPS, EARLIER_SWEEPS);
+    /** Returns whether it has just moved at over so many times the rate of the second before. */
+    boolean hasRisenBy(double factor) {
+        return meanOf(0, RECENT_SWEEPS) > factor * meanOf(RECENT_SWEEPS, EARLIER_SWEEPS);
     }
 
     private double meanOf(int newestAge, int sweeps) {
