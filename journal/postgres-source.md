@@ -56,6 +56,11 @@ The limit alone is no guard. pgjdbc allocates whatever a message's header says, 
 
 A wrong turn: the limit was first checked in the capture, which broke its own test of a 6.4 MB row with its old value. It belongs to the sink.
 
+### In the cluster's status
+
+A stopped, paused or lagging source has a sentence in `late_sources`, and the first line of `braid cluster status` says that there is one. It does not clear `healthy`: readiness and rolling restarts wait for that,
+and a database that is down must not hold them up. It is not among the `problems` either, since every token sees those, and a source's problem names its database.
+
 ## Checks
 
 Two faults were put in, and a test failed for each: a sweep's positions without the epoch, and progress that claims 1.5 s too much. No test was shown to fail for leaving out the closing of the shards alone.
@@ -75,4 +80,3 @@ Debezium into Kafka was not run beside it. The 929 ms above came from another ma
 - A `TRUNCATE`, a drop and a repair hold the source's other tables up for a scan of the table. With several sources in one table, each scans all rows.
 - `group skip --dead-letters` and salvage write with the ordinary limit, so they refuse a change of over 1 MiB.
 - Placement is tested on real nodes only. The simulation covers the named writer under it.
-- `braid cluster status` does not name sources. `braid source list` and the doctor do.

@@ -313,7 +313,8 @@ final class TokenGuard implements Access {
                     status.problems(),
                     status.settings(),
                     status.moves(),
-                    status.version());
+                    status.version(),
+                    List.of());
         }
         return reply;
     }

@@ -42,6 +42,7 @@ import braid.recovery.salvage.LostFiles;
 import braid.recovery.salvage.ReplicaDisposer;
 import braid.shard.Shards;
 import braid.shard.move.MoveSteps;
+import braid.source.SourceStatuses;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +118,7 @@ public final class Control {
         if (context.config().tuning().moves().followLoad()) {
             new Balancer(context, catalog, editor, surveyor, mover, room).start(shards);
         }
-        health.start();
+        health.start(new SourceStatuses(context));
         context.counters().add("catalog_bytes", catalog::bytes);
         context.counters().add("lost_files", () -> lostFiles.losses().files().size());
     }

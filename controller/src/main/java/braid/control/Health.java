@@ -16,6 +16,7 @@ import braid.placement.Assessment;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.GetStatus;
+import braid.source.SourceStatuses;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -50,8 +51,9 @@ final class Health {
         this.pace = new Pace(loop, catalog);
     }
 
-    void start() {
-        dispatcher.serve(GetStatus.class, (link, get) -> status());
+    /** Only a client that asks for the status hears of sources: a database that is down must not make the cluster unready. */
+    void start(SourceStatuses sources) {
+        dispatcher.serve(GetStatus.class, (link, get) -> status().thenCombine(sources.late(), ClusterStatus::withLateSources));
         dispatcher.serve(CheckReady.class, (link, ready) -> status().thenApply(Health::requireHealthy));
     }
 
@@ -91,7 +93,8 @@ final class Health {
                 problems,
                 status.settings(),
                 status.moves(),
-                status.version());
+                status.version(),
+                status.lateSources());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

@@ -4,7 +4,7 @@
  *
  * <p>May use: protocol, catalog, compaction, config, control.founding, control.settings, control.tables, metadata,
  * peer, placement, raft, recovery, recovery.forced, recovery.restore, recovery.salvage, replication, shard, shard.move,
- * shard.time.
+ * shard.time, source.
  */
 @NullMarked
 package braid.control;

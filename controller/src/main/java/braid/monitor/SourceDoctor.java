@@ -13,7 +13,6 @@ import java.util.List;
 
 /** Finds the sources whose tables lack commits of their databases, or that make a database keep much of its log. */
 final class SourceDoctor {
-    private static final long BEHIND_MILLIS = 30_000;
     private static final long MUCH_WAL_BYTES = 1L << 30;
 
     private final SourceStatus source;
@@ -42,7 +41,7 @@ final class SourceDoctor {
             add(Severity.CRITICAL, Ailment.SOURCE_STOPPED, progress.problem() + held, remedyForStop());
         } else if (progress.state() == SourceState.PAUSED) {
             add(Severity.WARNING, Ailment.SOURCE_BEHIND, "It is paused." + held, "braid source resume " + name);
-        } else if (progress.lagMillis() > BEHIND_MILLIS) {
+        } else if (progress.isFarBehind()) {
             add(
                     Severity.WARNING,
                     Ailment.SOURCE_BEHIND,

@@ -147,7 +147,8 @@ public final class Assessment {
                 problems,
                 catalog.settings(),
                 RecentMoves.of(catalog),
-                AdoptedVersion.in(catalog));
+                AdoptedVersion.in(catalog),
+                List.of());
     }
 
     private void assess(int node, Losses losses) {

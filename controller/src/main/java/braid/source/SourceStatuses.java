@@ -15,6 +15,7 @@ import braid.protocol.SourceProtocol.SourceStatus;
 import braid.source.SourceNodeProtocol.AskRun;
 import braid.source.SourceNodeProtocol.BackfillRun;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -49,6 +50,25 @@ public final class SourceStatuses {
         return Futures.all(Source.allIn(catalog).stream()
                 .map(source -> statusOf(source, false))
                 .toList());
+    }
+
+    /** Returns a sentence for each source that is stopped, paused or far behind. */
+    public CompletableFuture<List<String>> late() {
+        return all().thenApply(sources -> sources.stream()
+                .flatMap(source -> whyLate(source.spec().name(), source.progress()).stream())
+                .toList());
+    }
+
+    static Optional<String> whyLate(String name, SourceProgress progress) {
+        String source = "Source '" + name + "' ";
+        if (progress.isStopped()) {
+            return Optional.of(source + "has stopped. " + progress.problem());
+        } else if (progress.state() == SourceState.PAUSED) {
+            return Optional.of(source + "is paused.");
+        } else if (progress.isFarBehind()) {
+            return Optional.of(source + "is " + progress.lagMillis() / 1000 + " s behind its database.");
+        }
+        return Optional.empty();
     }
 
     CompletableFuture<SourceProgress> progressOf(Source source, boolean withLiveTables) {

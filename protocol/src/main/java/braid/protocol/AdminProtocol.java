@@ -157,6 +157,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param problems a sentence for each thing that is not healthy
      * @param settings null until the cluster has adopted them
      * @param version the cluster version, whose formats all nodes use
+     * @param lateSources a sentence for each source that is stopped, paused or far behind. The cluster can be healthy all the same.
      */
     @Tag(131)
     public record ClusterStatus(
@@ -168,8 +169,14 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<String> problems,
             @Nullable ClusterSettings settings,
             List<MoveStatus> moves,
-            int version)
-            implements Message {}
+            int version,
+            List<String> lateSources)
+            implements Message {
+        public ClusterStatus withLateSources(List<String> late) {
+            return new ClusterStatus(
+                    cluster, available, healthy, nodes, shards, problems, settings, moves, version, late);
+        }
+    }
 
     /**
      * A move of partitions from some shards to others. A status has those under way, and the last few, newest first.

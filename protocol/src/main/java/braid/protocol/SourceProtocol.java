@@ -98,6 +98,8 @@ public final class SourceProtocol implements Vocabulary.Protocol {
             long heldWalBytes,
             List<SourceTable> tables)
             implements Message {
+        private static final long FAR_BEHIND_MILLIS = 30_000;
+
         public static SourceProgress of(SourceState state, String problem) {
             return new SourceProgress(state, problem, 0, 0, -1, List.of());
         }
@@ -118,6 +120,10 @@ public final class SourceProtocol implements Vocabulary.Protocol {
             return state == SourceState.FAILING
                     || state == SourceState.NEEDS_REPAIR
                     || state == SourceState.UNREACHABLE;
+        }
+
+        public boolean isFarBehind() {
+            return lagMillis > FAR_BEHIND_MILLIS;
         }
 
         public long count(TableState wanted) {

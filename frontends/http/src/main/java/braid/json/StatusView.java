@@ -20,7 +20,8 @@ public record StatusView(
         List<String> problems,
         @Nullable ClusterSettings settings,
         List<MoveStatus> moves,
-        int version) {
+        int version,
+        List<String> lateSources) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -45,6 +46,7 @@ public record StatusView(
                 status.problems(),
                 status.settings(),
                 status.moves(),
-                status.version());
+                status.version(),
+                status.lateSources());
     }
 }

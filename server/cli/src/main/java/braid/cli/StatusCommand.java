@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "status",
         description = {
-            "Show the nodes, and what each troubled shard waits for and holds up.",
+            "Show the nodes, what each troubled shard waits for and holds up, and the sources that are late.",
             "It asks the nodes themselves, so it works while the catalog has no majority."
         },
         footer = {"  braid cluster status", "  braid cluster status --server db1:7400 --json"})
@@ -56,7 +56,7 @@ final class StatusCommand extends ClientCommand {
     private static String text(ClusterStatus status) {
         String verdict =
                 status.healthy() ? "healthy" : status.available() ? "serving, but not healthy" : "NOT FULLY AVAILABLE";
-        StringBuilder text = new StringBuilder("Cluster %x is %s: %d of %s up, %s.\n"
+        StringBuilder text = new StringBuilder("Cluster %x is %s: %d of %s up, %s.%s\n"
                 .formatted(
                         status.cluster(),
                         verdict,
@@ -66,7 +66,8 @@ final class StatusCommand extends ClientCommand {
                                 status.shards().stream()
                                         .filter(shard -> shard.shard() >= 0 && shard.open())
                                         .count(),
-                                "shard")));
+                                "shard"),
+                        status.lateSources().isEmpty() ? "" : " NOT EVERY SOURCE IS UP TO DATE."));
         if (status.settings() != null) {
             text.append("Settings: ")
                     .append(SetCommand.oneLine(status.settings()))
@@ -91,6 +92,7 @@ final class StatusCommand extends ClientCommand {
         text.append('\n');
         status.moves().forEach(move -> text.append(ShardCommand.describe(move)).append('\n'));
         status.problems().forEach(problem -> text.append(problem).append('\n'));
+        status.lateSources().forEach(source -> text.append(source).append('\n'));
         for (ShardStatus shard : status.shards()) {
             if (!shard.stalls().isEmpty()) {
                 text.append("Shard %d stalls these streams: %s\n".formatted(shard.shard(), streams(shard.stalls())));

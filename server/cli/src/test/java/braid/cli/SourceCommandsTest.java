@@ -57,6 +57,7 @@ final class SourceCommandsTest extends SourceFixture {
         sql("insert into orders values (3); delete from orders where id = 3");
         await("the held log", () -> status().progress().heldWalBytes() > 0);
         assertThat(shell.run("doctor").out()).contains("source shop", "It is paused", "braid source resume shop");
+        assertThat(shell.run("cluster", "status").succeeded()).contains("Source 'shop' is paused.");
         assertThat(changes("shop.public.orders")).hasSize(4);
         shell.run("source", "resume", "shop").succeeded();
         catchUp("shop");
@@ -95,6 +96,7 @@ final class SourceCommandsTest extends SourceFixture {
                     .isSubsetOf(sourceMetricsIn(http("/metrics", null, 200)));
         }
         shell.run("doctor").succeeded();
+        assertThat(shell.run("cluster", "status").succeeded()).doesNotContainIgnoringCase("source");
 
         postgres.execute("alter role app nologin;");
         postgres.query("select pg_terminate_backend(pid, 5000) from pg_stat_activity where usename = 'app'");
@@ -107,6 +109,10 @@ final class SourceCommandsTest extends SourceFixture {
         assertThat(doctor.exitCode()).isOne();
         assertThat(doctor.out()).contains("SOURCE_STOPPED", "not permitted to log in");
         assertThat(shell.run("source", "show", "shop").exitCode()).isOne();
+        assertThat(shell.run("cluster", "status").succeeded())
+                .contains("NOT EVERY SOURCE IS UP TO DATE", "Source 'shop' has stopped.", "not permitted to log in");
+        assertThat(http("/v1/status", null, 200)).contains("\"late_sources\":[\"Source 'shop' has stopped.");
+        cluster.awaitReady();
         assertThat(http("/metrics", null, 200))
                 .contains("braid_source_running{source=\"shop\"} 0.0", "braid_source_lag_seconds{source=\"shop\"}");
         assertThat(http("/v1/sources", null, 200)).contains("\"state\":\"failing\"");
@@ -192,6 +198,10 @@ final class SourceCommandsTest extends SourceFixture {
         awaitEqual("orders");
         assertThat(status().node()).isZero();
         assertThat(status().progress().state()).isEqualTo(SourceState.RUNNING);
+
+        as(admin, "source", "pause", "shop").succeeded();
+        assertThat(as(admin, "cluster", "status").succeeded()).contains("Source 'shop' is paused.");
+        assertThat(as(team, "cluster", "status").succeeded()).doesNotContainIgnoringCase("source");
     }
 
     private Shell.Result as(Path token, Object... arguments) {

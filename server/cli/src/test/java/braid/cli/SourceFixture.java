@@ -22,7 +22,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -88,6 +91,25 @@ abstract class SourceFixture {
     /** Runs statements in one transaction, as the role that owns the tables. */
     void sql(String statements) throws SQLException {
         postgres.execute("set role app; " + statements);
+    }
+
+    /** Connects to one of the databases {@code part0}, {@code part1} and so on. */
+    Connection connectTo(int part) throws SQLException {
+        return DriverManager.getConnection(postgres.url().replace("/postgres?", "/part" + part + "?"));
+    }
+
+    void in(int part, String statements) throws SQLException {
+        try (Connection connection = connectTo(part);
+                Statement statement = connection.createStatement()) {
+            statement.execute("set role app; " + statements);
+        }
+    }
+
+    /** Adds a part's database as the source {@code p0}, {@code p1} and so on, which all feed the same tables. */
+    void addPart(int part) {
+        String url = url("part" + part);
+        shell.run("source", "add", "p" + part, "--postgres", url, "--password-file", passwordFile, "--into", "shop")
+                .succeeded();
     }
 
     /** Runs {@code braid source add shop}. */

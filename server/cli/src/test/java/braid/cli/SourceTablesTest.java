@@ -12,10 +12,6 @@ import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.SourceState;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,9 +106,7 @@ final class SourceTablesTest extends SourceFixture {
             postgres.execute("create database part" + part + " owner app");
             in(part, "create table orders (id int primary key)");
             in(part, "insert into orders select n * 8 + " + part + " from generate_series(0, 99) n");
-            String url = url("part" + part);
-            shell.run("source", "add", "p" + part, "--postgres", url, "--password-file", passwordFile, "--into", "shop")
-                    .succeeded();
+            addPart(part);
         }
         for (int part = 0; part < 8; part++) {
             in(part, "insert into orders select n * 8 + " + part + " from generate_series(100, 199) n");
@@ -166,14 +160,6 @@ final class SourceTablesTest extends SourceFixture {
 
     private static String text(int mebibytes) {
         return "(select string_agg(md5(i::text), '') from generate_series(1, " + (mebibytes << 15) + ") i)";
-    }
-
-    private void in(int part, String sql) throws SQLException {
-        try (Connection connection =
-                        DriverManager.getConnection(postgres.url().replace("/postgres?", "/part" + part + "?"));
-                Statement statement = connection.createStatement()) {
-            statement.execute("set role app; " + sql);
-        }
     }
 
     private JsonNode news(String table) {
