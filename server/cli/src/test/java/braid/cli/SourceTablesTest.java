@@ -124,6 +124,23 @@ final class SourceTablesTest extends SourceFixture {
     }
 
     @Test
+    void anUpdateThatLeavesALargeValueAsItIsKeepsItAndHoldsNoOtherTableUp() throws Exception {
+        sql("""
+                create table orders (id int primary key, status text, note text); create table stock (id int primary key);
+                insert into stock values (1); insert into orders values (1, 'placed', %s)""".formatted(text(1)));
+        add().succeeded();
+        awaitEqual("orders");
+
+        sql("update orders set status = 'paid'");
+        sql("insert into stock values (2)");
+
+        awaitEqual("stock");
+        awaitEqual("orders");
+        assertThat(jsonOf(changes("shop.public.orders").get(1)).get("unchanged"))
+                .isEqualTo(json("[\"note\"]"));
+    }
+
+    @Test
     void rowsOfSeveralMegabytesArriveAndOneBeyondTheLimitStopsTheSourceUntilItIsRepaired() throws Exception {
         sql("""
                 create table orders (id int primary key, status text, note text); create table stock (id int primary key);
