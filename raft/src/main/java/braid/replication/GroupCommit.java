@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes every replica's records to the journal, and syncs them together, one sync at a time. */
@@ -91,6 +92,11 @@ final class GroupCommit {
     void purge() {
         changedSincePurge = false;
         journal.purge();
+    }
+
+    BooleanSupplier purgeAll() {
+        changedSincePurge = false;
+        return journal.purgeAll();
     }
 
     KeptSegments keptSegments() {
