@@ -1,4 +1,4 @@
-# Three Kafka brokers, and Debezium in Kafka Connect. Each phase has the settings that suit it: see journal/postgres-beside-debezium.md.
+# Three Kafka brokers, and Debezium in Kafka Connect. Each phase has the settings that suit it: see journal/postgres-source.md.
 # A tuning is a list of the connector's settings. It may have flush.messages=1, with which Kafka syncs each write as Braid does.
 # TUNINGS replaces those for the wait, FOR_RATE the one for the copy and the backlog, and PARTITIONS the one partition of each topic.
 for_wait=poll.interval.ms=1,max.batch.size=4,producer.override.linger.ms=0
