@@ -53,7 +53,8 @@ final class Health {
 
     /** Only a client that asks for the status hears of sources: a database that is down must not make the cluster unready. */
     void start(SourceStatuses sources) {
-        dispatcher.serve(GetStatus.class, (link, get) -> status().thenCombine(sources.late(), ClusterStatus::withLateSources));
+        dispatcher.serve(
+                GetStatus.class, (link, get) -> status().thenCombine(sources.late(), ClusterStatus::withLateSources));
         dispatcher.serve(CheckReady.class, (link, ready) -> status().thenApply(Health::requireHealthy));
     }
 

@@ -17,7 +17,8 @@ final class SourceStatusesTest {
 
     @Test
     void aSourceWhoseNodeIsSilentIsLateThoughItsLagIsUnknown() {
-        assertThat(SourceStatuses.whyLate("shop", SourceProgress.of(SourceState.UNREACHABLE, "Node 2 does not answer.")))
+        assertThat(SourceStatuses.whyLate(
+                        "shop", SourceProgress.of(SourceState.UNREACHABLE, "Node 2 does not answer.")))
                 .contains("Source 'shop' has stopped. Node 2 does not answer.");
     }
 

@@ -77,8 +77,8 @@ final class ManySourcesTest extends SourceFixture {
     private void killTheBusiestNodeForAWhile() throws Exception {
         awaitMoreCommits();
         Map<Integer, Long> counts = sources().stream().collect(groupingBy(SourceStatus::node, counting()));
-        int node = Collections.max(counts.entrySet(), Map.Entry.comparingByValue())
-                .getKey();
+        int node =
+                Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
         cluster.kill(node);
         await(
                 "all sources to run on the other nodes",
