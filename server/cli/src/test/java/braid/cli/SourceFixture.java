@@ -93,7 +93,7 @@ abstract class SourceFixture {
         postgres.execute("set role app; " + statements);
     }
 
-    /** Connects to one of the databases {@code part0}, {@code part1} and so on. */
+    /** Connects to a database whose name is "part" and a number. */
     Connection connectTo(int part) throws SQLException {
         return DriverManager.getConnection(postgres.url().replace("/postgres?", "/part" + part + "?"));
     }
