@@ -1,8 +1,9 @@
-# Three Kafka brokers, and Debezium in Kafka Connect. Each phase has the settings that suit it: see journal/postgres-source.md.
+# Three Kafka brokers, and Debezium in Kafka Connect. Each phase has the settings that suit it: see journal/postgres-beside-debezium.md.
 # A tuning is a list of the connector's settings. It may have flush.messages=1, with which Kafka syncs each write as Braid does.
 # TUNINGS replaces those for the wait, FOR_RATE the one for the copy and the backlog, and PARTITIONS the one partition of each topic.
-for_wait=poll.interval.ms=1,max.batch.size=4,producer.override.linger.ms=0
-read -ra tunings <<<"${TUNINGS:-$for_wait $for_wait,flush.messages=1}"
+for_wait=poll.interval.ms=1,max.batch.size=4,producer.override.linger.ms=1
+synced=flush.messages=1,producer.override.max.in.flight.requests.per.connection=1
+read -ra tunings <<<"${TUNINGS:-$for_wait $for_wait,$synced}"
 for_rate=${FOR_RATE:-poll.interval.ms=5,max.batch.size=4096,producer.override.linger.ms=10}
 
 lib=$here/target/dependency
