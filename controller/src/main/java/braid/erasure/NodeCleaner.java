@@ -6,6 +6,7 @@ import braid.erasure.CleanupProtocol.CleanNode;
 import braid.erasure.CleanupProtocol.NodeCleanness;
 import braid.history.History;
 import braid.link.Futures;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
@@ -88,21 +89,27 @@ final class NodeCleaner {
                         all.stream().filter(each -> !each.isEmpty()).findFirst().orElse(""), spell));
     }
 
-    /** Shards are numbered as they begin. One that has begun since the checkpoints has got no erased value, and an older one is retired. */
     private String obstacleToPurge(List<Shard> replicas, Map<Integer, Long> checkpoints) {
         if (shards.replicas().isDiskFull()) {
             return "has a full disk";
         }
-        int newest = checkpoints.keySet().stream().reduce(0, Math::max);
         for (Shard shard : replicas) {
             Long stamp = checkpoints.get(shard.id());
-            if (stamp == null && shard.id() < newest) {
-                return "has yet to remove its replica of shard " + shard.id();
+            if (stamp == null && hasOwnChanges(shard)) {
+                return "has a replica of shard " + shard.id() + ", which is yet to begin or to be removed";
             } else if (stamp != null && shard.checkpointedStamp() < stamp) {
                 return "has yet to catch up in shard " + shard.id();
             }
         }
         return "";
+    }
+
+    /** The successor of a move that was called off has none, and stays outside the map until it is retired. */
+    private static boolean hasOwnChanges(Shard shard) {
+        return shard.lastLoggedChange()
+                > shard.span().predecessors().stream()
+                        .mapToLong(ShardRange::until)
+                        .reduce(Stamps.NONE, Math::max);
     }
 
     private static CompletableFuture<String> obstacleInHistory(Shard shard, long checkpoint) {
