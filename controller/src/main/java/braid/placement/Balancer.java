@@ -189,8 +189,8 @@ public final class Balancer {
     private void noteRoom() {
         long before = mostSlots;
         mostSlots = room.mostSlots();
-        if (mostSlots < before && room.widestShard() > mostSlots) {
-            readAt = 0;
+        if ((mostSlots < before || room.isAwaited()) && room.widestShard() > mostSlots) {
+            readAt = mostSlots < before ? 0 : readAt;
             orderStandsUntil = 0;
         }
     }

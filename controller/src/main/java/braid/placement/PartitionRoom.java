@@ -81,6 +81,11 @@ public final class PartitionRoom {
                 .orElse(0);
     }
 
+    /** Returns whether a table has lately had to wait for room, and has not been made since. */
+    boolean isAwaited() {
+        return wished() > catalog.partitions();
+    }
+
     private long wished() {
         return loop.nowMicros() < wishedUntil ? wished : 0;
     }

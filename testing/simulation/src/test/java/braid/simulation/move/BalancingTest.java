@@ -149,6 +149,17 @@ class BalancingTest extends Story {
     }
 
     @Test
+    void anOperatorsMoveDoesNotKeepATableWaiting() {
+        startFollowingLoad(3);
+        var order = cluster.client(cluster.newHost("other")).admin().moveShards(openShards(), 1, List.of());
+        var table = cluster.operator.admin().createTable("wide", 1_000_000);
+        world.await(order);
+
+        assertThat(await(table::isDone)).isLessThan(Duration.ofSeconds(6));
+        assertThat(table).isCompleted();
+    }
+
+    @Test
     void anOperatorsMoveStandsForFiveMinutes() {
         startFollowingLoad(3);
         world.await(cluster.operator.admin().moveShards(openShards(), 2, List.of()));
