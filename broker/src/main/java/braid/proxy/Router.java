@@ -63,18 +63,25 @@ public final class Router {
 
     /** Reads the beat that this node follows: that of its branch's head, and so on up the tree. */
     public CompletableFuture<Time> readBeat(List<Shard> held) {
+        // A head goes on from the highest branch that it heads. From any other, heads could follow each other in a ring.
         int shard = held.stream()
                 .map(Shard::id)
                 .filter(this::knows)
-                .reduce((first, last) -> last)
+                .reduce((best, next) -> !isDeep() || levelsHeaded(next) >= levelsHeaded(best) ? next : best)
                 .orElseGet(this::firstOpenShard);
-        for (int level = 0; knows(shard) && level <= tree().top(); level++) {
-            int head = headOf(tree().branchOf(shard, level));
-            if (head != context.self()) {
-                return context.peers().call(head, new ReadBeat(context.rounds().load()));
-            }
+        int level = levelsHeaded(shard);
+        return knows(shard) && level <= tree().top()
+                ? context.peers().call(headOf(tree().branchOf(shard, level)), new ReadBeat(context.rounds().load()))
+                : CompletableFuture.completedFuture(context.rounds().decide());
+    }
+
+    /** Returns how many of the branches above a shard this node heads, from the lowest on. */
+    private int levelsHeaded(int shard) {
+        int level = 0;
+        while (knows(shard) && level <= tree().top() && headOf(tree().branchOf(shard, level)) == context.self()) {
+            level++;
         }
-        return CompletableFuture.completedFuture(context.rounds().decide());
+        return level;
     }
 
     /** Throws until the cluster has formed. */
