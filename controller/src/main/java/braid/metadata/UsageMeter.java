@@ -14,12 +14,18 @@ public final class UsageMeter {
      * @param loopPercent of the one thread that handles every message
      * @param writtenBytes a second, to all its replicas
      * @param sentBytes a second, to readers
+     * @param machinePercent of its cores, with the work of the kernel and of other programs
      */
-    public record NodeUsage(int cores, int cpuPercent, int loopPercent, long writtenBytes, long sentBytes) {
-        public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, 0);
+    public record NodeUsage(int cores, int cpuPercent, int loopPercent, long writtenBytes, long sentBytes, int machinePercent) {
+        public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, 0, 0);
 
         public int busyPercent() {
             return Math.max(cpuPercent, loopPercent);
+        }
+
+        /** Nodes on one machine share this, so only a difference between nodes says anything of their own work. */
+        public int fullPercent() {
+            return Math.max(busyPercent(), machinePercent);
         }
     }
 
@@ -38,7 +44,7 @@ public final class UsageMeter {
         this.sentBytes = sentBytes;
         this.measuredAt = host.loop().nowMicros();
         this.used = host.cpuTime();
-        this.last = new NodeUsage(host.cores(), 0, 0, 0, 0);
+        this.last = new NodeUsage(host.cores(), 0, 0, 0, 0, 0);
         host.loop().every(PERIOD_MICROS, this::measure);
     }
 
@@ -58,6 +64,6 @@ public final class UsageMeter {
                 (int) (100 * (used.perCoreMicros() - usedBefore.perCoreMicros()) / period),
                 (int) (100 * (used.loopMicros() - usedBefore.loopMicros()) / period),
                 writtenBytesPerSecond.getAsLong(),
-                (long) ((sent - sentBefore) * 1e6 / period));
+                (long) ((sent - sentBefore) * 1e6 / period), host.machinePercent());
     }
 }

@@ -81,7 +81,7 @@ final class SplitPolicy {
             boolean isBusy = isBehind || (busiest >= BUSY_PERCENT && weight >= BalancePolicy.QUIET_WEIGHT);
             spiked.remove(set);
             boolean isGrowing = isOnlySet && weight >= GROWING_WEIGHT && weight < HEAVY_WEIGHT;
-            if ((isGrowing || (isBusy && (isOnlySet || isLeaderTheLimit(usages, weight))))
+            if ((isGrowing || isLeadersMachineTheLimit(usages, weight) || (isBusy && (isOnlySet || isLeaderTheLimit(usages, weight))))
                     && busy.note(set) >= BalancePolicy.LASTING_MICROS) {
                 tooMuch.put(set, weight);
                 return set.size();
@@ -92,7 +92,7 @@ final class SplitPolicy {
         // A short tick keeps a loop half busy at any load, so an idle loop is not required.
         boolean isLow = !isBehind
                 && weight < (isOnlySet ? GROWING_WEIGHT * 7 / 8 : HEAVY_WEIGHT / 2)
-                && (busiest < BUSY_PERCENT / 2 || weight < tooMuch.getOrDefault(set, HEAVY_WEIGHT) / 2);
+                && (usages.stream().allMatch(node -> node.fullPercent() < BUSY_PERCENT / 2) || weight < tooMuch.getOrDefault(set, HEAVY_WEIGHT) / 2);
         if (!isLow && high.note(set) >= BalancePolicy.LASTING_MICROS) {
             spiked.remove(set);
         }
@@ -117,5 +117,12 @@ final class SplitPolicy {
     private static boolean isLeaderTheLimit(List<NodeUsage> usages, long weight) {
         return weight >= LEAST_WEIGHT_BEHIND
                 && usages.stream().skip(1).allMatch(follower -> follower.busyPercent() < ROOMY_PERCENT);
+    }
+
+    /** On small servers the kernel's work for a leader's messages can fill the machine, while the process itself looks half idle. */
+    private static boolean isLeadersMachineTheLimit(List<NodeUsage> usages, long weight) {
+        return weight >= LEAST_WEIGHT_BEHIND
+                && usages.get(0).machinePercent() >= BUSY_PERCENT
+                && usages.stream().skip(1).allMatch(follower -> follower.fullPercent() < ROOMY_PERCENT);
     }
 }

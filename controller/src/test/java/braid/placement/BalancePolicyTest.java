@@ -1,5 +1,6 @@
 package braid.placement;
 
+import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Schema.Card;
@@ -36,6 +37,7 @@ class BalancePolicyTest {
     private long weight = WEIGHT;
     private long mostSlots = 2 * SLOTS;
     private boolean mayEvenOut = true;
+    private IntUnaryOperator machinePercent = node -> 0;
     private int loopPercent;
     private boolean isBehind;
     private int nextShard = 12;
@@ -320,6 +322,24 @@ class BalancePolicyTest {
         assertThat(shards).hasSize(2);
     }
 
+    @Test
+    void aSetSplitsOnceIfOnlyItsLeadersMachineIsFull() {
+        addNodes(6);
+        pass(10);
+        int leader = shards.get(0).nodes().get(0);
+        machinePercent = node -> 95;
+        pass(60);
+        assertThat(shards).hasSize(2);
+
+        machinePercent = node -> node == leader ? 95 : 30;
+        pass(20);
+        assertThat(shards).hasSize(4);
+
+        machinePercent = node -> 55;
+        pass(900);
+        assertThat(shards).hasSize(4);
+    }
+
     private void addNodes(int count) {
         IntStream.range(nodes.size(), nodes.size() + count)
                 .forEach(node -> nodes.add(new Card(node, "", "zone" + node % 3, "", "")));
@@ -337,7 +357,7 @@ class BalancePolicyTest {
             Map<Integer, ShardLoad> loads = new HashMap<>();
             shards.forEach(shard -> loads.put(shard.id(), loadOf(shard, writes)));
             Map<Integer, NodeUsage> usage = new HashMap<>();
-            nodes.forEach(card -> usage.put(card.node(), new NodeUsage(16, 0, loopPercent, 0, 0)));
+            nodes.forEach(card -> usage.put(card.node(), new NodeUsage(16, 0, loopPercent, 0, 0, machinePercent.applyAsInt(card.node()))));
             down.forEach(usage::remove);
             policy.next(new BalancePolicy.Reading(
                             now, nodes, List.copyOf(shards), usage, loads, mayEvenOut, false, mostSlots))

@@ -36,6 +36,11 @@ public interface Host extends Heap {
         return null;
     }
 
+    /** Returns how busy the process's cores have been since the last call, with any work, or 0 if that is not known. */
+    default int machinePercent() {
+        return 0;
+    }
+
     /** Returns the worker of this name, starting it on first use. */
     Worker worker(String name);
 

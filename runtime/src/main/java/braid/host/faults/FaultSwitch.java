@@ -79,6 +79,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public int machinePercent() {
+            return host.machinePercent();
+        }
+
+        @Override
         public ComputePool calculator() {
             return host.calculator();
         }

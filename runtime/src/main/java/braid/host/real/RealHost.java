@@ -24,6 +24,7 @@ public final class RealHost implements Host, AutoCloseable {
     private final FileDisk disk;
     private final NettyLoop loop;
     private final BusyCores busyCores = new BusyCores(Path.of("/proc"));
+    private final BusyCores busyCoresAtLength = new BusyCores(Path.of("/proc"));
     private final Map<String, ThreadWorker> workers = new ConcurrentHashMap<>();
 
     private RealHost(String name, FileDisk disk, NettyLoop loop) {
@@ -87,6 +88,12 @@ public final class RealHost implements Host, AutoCloseable {
     @Override
     public @Nullable MachineLoad machineLoad() {
         return busyCores.read();
+    }
+
+    @Override
+    public int machinePercent() {
+        MachineLoad load = busyCoresAtLength.read();
+        return load == null ? 0 : (int) (100 * load.busyCores() / load.cores());
     }
 
     @Override
