@@ -68,5 +68,4 @@ With balancing forced on, the main scenario then passed for 118 seeds from 58001
 - Leaders and mergers are not chosen by load within a set. Proxies and relays follow the load only in number, as before.
 - Groups and intakes spread over the founding shards, so over twelve leaders in a cluster that began with three nodes.
 - Old history does not move to even out disks.
-- A named writer gets `WRITER_FORGOTTEN` at each move of its shards, which now comes without an order.
 - Each reading brings the status of every replica to the catalog's leader. That was not timed above 48 nodes.

@@ -46,7 +46,7 @@ Each fix was checked by replaying the seed on its own commit, with only the mend
 | 1510028, 2f8519b1 | A needless notice of removed changes | **Open**, with a test (`NeedlessNoticesTest`). The check is unchanged, and fails on such a seed. |
 
 Seed 85000511 of 3b78b127, with `--moves`, passed, but took minutes. Its nodes sent over 8 million reports of their load in 90 s of real time. A node passes a report on at once if its tick is far too short, and by reading, nodes with
-shards in several branches of the proxy tree can follow each other in a ring. Passing on only a report that asks for more than the last one left fewer than 20,000 in the whole run. That rule is in `RoundMeter`. The ring itself stays, and no node in it decides the tick.
+shards in several branches of the proxy tree can follow each other in a ring. Passing on only a report that asks for more than the last one left fewer than 20,000 in the whole run. That rule is in `RoundMeter`. The ring itself [was ended later](seeds-with-moves.md#the-ring).
 A real cluster has several branches only above 96 nodes. It was found after the last landing of code.
 
 ## Counts

@@ -17,7 +17,7 @@ All of it is in registers, so retention, restarts and copies of replicas needed 
 | When is a shard fenced? | All, before the opening returns | At the first write: an old writer could go on in the others |
 | Where do epochs come from? | The home shard's stamps. The client bids one, so a late copy of its request fences nobody. | A counter, which goes back with a restore or a drop |
 | How is a loss told? | A checksum of the catalog's recoveries, stored with the checkpoint. Any loss ends every claim. | Each shard's position in each checkpoint: exact, but large, and blind to a lost checkpoint |
-| Moves | A mark has its shard's slots, and successors copy the marks of all their predecessors. They get no claim, so the writer is opened again. | One highest position, which drops unsaved changes of the slower half of a merge |
+| Moves | A mark has its shard's slots, and successors copy the marks of all their predecessors. They [later got the claim too](seeds-with-moves.md#named-writers). | One highest position, which drops unsaved changes of the slower half of a merge |
 | HTTP | No state: read the marks, send the rest, save a checkpoint. `after` must be checkpointed. | The library for each request, whose new sessions would push out other writers' |
 
 A mark goes back only with its shard's changes. So after a loss, sending the source again fills exactly the gaps.
@@ -66,4 +66,3 @@ Both acknowledged a change that was never saved, as a repeat.
 
 - A rollback that nobody names goes unnoticed if it takes acknowledged changes but no checkpoint, and the writer sends that shard nothing more before its next checkpoint.
 - An opening costs two entries in every shard, and an HTTP request one more in each shard that it touches. Neither was timed.
-- No run has moves of shards yet.

@@ -52,8 +52,8 @@ public record NodeConfig(
             boolean areOn, long endedStayMicros, @Nullable Balancing balancing) {
         /**
          * The default. With moves, a cluster grows past its founding shards, a new node takes writes without copying history,
-         * and one busy log shortens the wait of a small cluster. They are off because a move together with a loss of data has had too few random runs.
-         * Turn them on for a cluster that grows, or whose load is uneven. See journal/moving-partitions.md and journal/balancing.md.
+         * and one busy log shortens the wait of a small cluster. They are off because random runs of a move together with a loss of data were still finding faults, about one in 400.
+         * Turn them on for a cluster that grows, or whose load is uneven. See journal/seeds-with-moves.md and journal/balancing.md.
          */
         public static final Moves OFF = new Moves(false, 600_000_000);
 
