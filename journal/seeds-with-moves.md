@@ -23,7 +23,7 @@ A campaign now prints its progress, with the oldest seed that is still running.
 
 ## The failures
 
-Each fix has a scenario, and those marked * were seen to fail without it. The first ten seeds but 89001080 were replayed with only the mended classes replaced, and then passed.
+Each fix of the product has a scenario, and those marked * were seen to fail without it. Each seed but the last was replayed with only the mended classes replaced, and then passed.
 
 | Seed | Cause | Now |
 | --- | --- | --- |
