@@ -11,11 +11,11 @@ import braid.model.BraidException;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.ErasureProtocol.ShardEnd;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +38,7 @@ final class Cleanup {
     final List<Erasure> erasures;
     private final NodeContext context;
     private final long id;
-    private @Nullable List<ShardEnd> checkpoints;
+    private final List<ShardEnd> checkpoints = new ArrayList<>();
 
     /** By node, what the last round found, if all were clean. */
     private Map<Integer, Long> spells = Map.of();
@@ -55,13 +55,11 @@ final class Cleanup {
 
     /** Takes the next step, and returns whether no node has the values any more. */
     CompletableFuture<Boolean> step() {
-        List<ShardEnd> known = checkpoints;
-        return (known == null ? checkpointAll().thenCompose(this::askNodes) : askNodes(known))
-                .whenComplete((isOver, error) -> {
-                    if (error != null && Futures.cause(error) instanceof BraidException refusal) {
-                        waitingFor = refusal.getMessage();
-                    }
-                });
+        return checkpointTheRest().thenCompose(all -> askNodes()).whenComplete((isOver, error) -> {
+            if (error != null && Futures.cause(error) instanceof BraidException refusal) {
+                waitingFor = refusal.getMessage();
+            }
+        });
     }
 
     String waitingFor() {
@@ -72,9 +70,12 @@ final class Cleanup {
         return awaitsASilentNode;
     }
 
-    private CompletableFuture<List<ShardEnd>> checkpointAll() {
+    /** At first those are all shards, and later the ones that moves have begun meanwhile. */
+    private CompletableFuture<?> checkpointTheRest() {
         Leaders leaders = context.leaders();
-        List<Integer> shards = context.catalog().shardIds();
+        List<Integer> shards = context.catalog().shardIds().stream()
+                .filter(shard -> checkpoints.stream().noneMatch(known -> known.shard() == shard))
+                .toList();
         return Futures.all(shards.stream()
                         .map(shard -> leaders.call(new EmptyIntakes(shard)))
                         .toList())
@@ -82,16 +83,19 @@ final class Cleanup {
                         .map(shard -> leaders.call(new CheckpointErasures(shard))
                                 .thenApply(at -> new ShardEnd(shard, at.stamp())))
                         .toList()))
-                .thenApply(all -> checkpoints = all);
+                .thenAccept(checkpoints::addAll);
     }
 
-    private CompletableFuture<Boolean> askNodes(List<ShardEnd> known) {
+    private CompletableFuture<Boolean> askNodes() {
         List<Integer> nodes = context.catalog().members().stream()
                 .map(Schema.Member::node)
                 .sorted()
                 .toList();
         CleanNode request = new CleanNode(
-                id, erasures.stream().map(Erasure::table).distinct().toList(), known, !spells.isEmpty());
+                id,
+                erasures.stream().map(Erasure::table).distinct().toList(),
+                List.copyOf(checkpoints),
+                !spells.isEmpty());
         return Futures.all(nodes.stream()
                         .map(node -> Futures.within(
                                 context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))
