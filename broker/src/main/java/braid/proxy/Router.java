@@ -63,7 +63,8 @@ public final class Router {
 
     /** Reads the beat that this node follows: that of its branch's head, and so on up the tree. */
     public CompletableFuture<Time> readBeat(List<Shard> held) {
-        // A head goes on from the highest branch that it heads. From any other, heads could follow each other in a ring.
+        // A head goes on from the highest branch that it heads. From any other, heads could follow each other in a
+        // ring.
         int shard = held.stream()
                 .map(Shard::id)
                 .filter(this::knows)
@@ -71,7 +72,10 @@ public final class Router {
                 .orElseGet(this::firstOpenShard);
         int level = levelsHeaded(shard);
         return knows(shard) && level <= tree().top()
-                ? context.peers().call(headOf(tree().branchOf(shard, level)), new ReadBeat(context.rounds().load()))
+                ? context.peers()
+                        .call(
+                                headOf(tree().branchOf(shard, level)),
+                                new ReadBeat(context.rounds().load()))
                 : CompletableFuture.completedFuture(context.rounds().decide());
     }
 

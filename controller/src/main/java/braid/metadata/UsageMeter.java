@@ -16,7 +16,8 @@ public final class UsageMeter {
      * @param sentBytes a second, to readers
      * @param machinePercent of its cores, with the work of the kernel and of other programs
      */
-    public record NodeUsage(int cores, int cpuPercent, int loopPercent, long writtenBytes, long sentBytes, int machinePercent) {
+    public record NodeUsage(
+            int cores, int cpuPercent, int loopPercent, long writtenBytes, long sentBytes, int machinePercent) {
         public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, 0, 0);
 
         public int busyPercent() {
@@ -64,6 +65,7 @@ public final class UsageMeter {
                 (int) (100 * (used.perCoreMicros() - usedBefore.perCoreMicros()) / period),
                 (int) (100 * (used.loopMicros() - usedBefore.loopMicros()) / period),
                 writtenBytesPerSecond.getAsLong(),
-                (long) ((sent - sentBefore) * 1e6 / period), host.machinePercent());
+                (long) ((sent - sentBefore) * 1e6 / period),
+                host.machinePercent());
     }
 }

@@ -81,7 +81,9 @@ final class SplitPolicy {
             boolean isBusy = isBehind || (busiest >= BUSY_PERCENT && weight >= BalancePolicy.QUIET_WEIGHT);
             spiked.remove(set);
             boolean isGrowing = isOnlySet && weight >= GROWING_WEIGHT && weight < HEAVY_WEIGHT;
-            if ((isGrowing || isLeadersMachineTheLimit(usages, weight) || (isBusy && (isOnlySet || isLeaderTheLimit(usages, weight))))
+            if ((isGrowing
+                            || isLeadersMachineTheLimit(usages, weight)
+                            || (isBusy && (isOnlySet || isLeaderTheLimit(usages, weight))))
                     && busy.note(set) >= BalancePolicy.LASTING_MICROS) {
                 tooMuch.put(set, weight);
                 return set.size();
@@ -92,7 +94,8 @@ final class SplitPolicy {
         // A short tick keeps a loop half busy at any load, so an idle loop is not required.
         boolean isLow = !isBehind
                 && weight < (isOnlySet ? GROWING_WEIGHT * 7 / 8 : HEAVY_WEIGHT / 2)
-                && (usages.stream().allMatch(node -> node.fullPercent() < BUSY_PERCENT / 2) || weight < tooMuch.getOrDefault(set, HEAVY_WEIGHT) / 2);
+                && (usages.stream().allMatch(node -> node.fullPercent() < BUSY_PERCENT / 2)
+                        || weight < tooMuch.getOrDefault(set, HEAVY_WEIGHT) / 2);
         if (!isLow && high.note(set) >= BalancePolicy.LASTING_MICROS) {
             spiked.remove(set);
         }

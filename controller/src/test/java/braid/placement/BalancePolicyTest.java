@@ -1,6 +1,5 @@
 package braid.placement;
 
-import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Schema.Card;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -357,7 +357,8 @@ class BalancePolicyTest {
             Map<Integer, ShardLoad> loads = new HashMap<>();
             shards.forEach(shard -> loads.put(shard.id(), loadOf(shard, writes)));
             Map<Integer, NodeUsage> usage = new HashMap<>();
-            nodes.forEach(card -> usage.put(card.node(), new NodeUsage(16, 0, loopPercent, 0, 0, machinePercent.applyAsInt(card.node()))));
+            nodes.forEach(card -> usage.put(
+                    card.node(), new NodeUsage(16, 0, loopPercent, 0, 0, machinePercent.applyAsInt(card.node()))));
             down.forEach(usage::remove);
             policy.next(new BalancePolicy.Reading(
                             now, nodes, List.copyOf(shards), usage, loads, mayEvenOut, false, mostSlots))

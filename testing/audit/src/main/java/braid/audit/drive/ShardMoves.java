@@ -48,7 +48,9 @@ final class ShardMoves {
             done++;
         } catch (BraidException refusal) {
             // The cluster may just have moved one of them.
-            if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND && refusal.code() != ErrorCode.INVALID_ARGUMENT) {
+            if (refusal.code() != ErrorCode.CONFLICT
+                    && refusal.code() != ErrorCode.NOT_FOUND
+                    && refusal.code() != ErrorCode.INVALID_ARGUMENT) {
                 scene.refused("a move of shards", refusal);
             }
         }

@@ -1,18 +1,18 @@
 package braid.simulation.loss;
 
 import static braid.simulation.ExpectedToFail.SYMPTOM;
-import braid.simulation.ExpectedToFail;
-import braid.simulation.SimNode;
-import braid.testing.SimDisk;
-import braid.model.Cursor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Start;
+import braid.model.Cursor;
 import braid.shard.Command;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
+import braid.simulation.SimNode;
 import braid.simulation.Story;
+import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,10 @@ class LostStartTest extends Story {
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
 
-        assertThat(readFrom(Start.after(first))).extracting(Change::keyText).as(SYMPTOM).containsExactly("second", "third");
+        assertThat(readFrom(Start.after(first)))
+                .extracting(Change::keyText)
+                .as(SYMPTOM)
+                .containsExactly("second", "third");
     }
 
     private Cursor readTheFirstOfThreeAfterABackup() {
