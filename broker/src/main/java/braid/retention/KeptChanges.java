@@ -1,5 +1,8 @@
 package braid.retention;
 
+import java.util.ArrayList;
+import java.util.List;
+import braid.retention.RetentionProtocol.Part;
 import braid.history.StoredFile;
 import braid.history.TableSizes;
 import braid.link.Futures;
@@ -40,15 +43,13 @@ final class KeptChanges {
     static CompletableFuture<TableSize> measure(Shard shard, MeasureTable request) {
         TableSizes sizes = shard.logs().history().sizes();
         return sizes.measure().thenApply(measured -> {
-            long bytes = sizes.bytesByTable().getOrDefault(request.table(), 0L);
-            long through = Stamps.NONE;
-            StoredFile part;
-            for (long left = bytes;
-                    left > request.bytesToKeep() && (part = sizes.nextFileOf(request.table(), through)) != null;
-                    left -= part.bytes()) {
-                through = part.end();
+            List<Part> parts = new ArrayList<>();
+            for (StoredFile part = sizes.nextFileOf(request.table(), Stamps.NONE);
+                    part != null;
+                    part = sizes.nextFileOf(request.table(), part.end())) {
+                parts.add(new Part(part.end(), part.bytes()));
             }
-            return new TableSize(bytes, through);
+            return new TableSize(parts);
         });
     }
 

@@ -1,5 +1,6 @@
 package braid.retention;
 
+import braid.replication.Replica;
 import braid.catalog.RetentionRules;
 import braid.compaction.TableValues;
 import braid.history.History;
@@ -35,6 +36,9 @@ final class TrimProposer {
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
     private static final long PATIENCE_MICROS = 500_000;
 
+    /** A shard that has had no leader for so long cannot be counted on to make room. */
+    private static final long ABSENCE_MICROS = 10 * Retention.ROUND_MICROS;
+
     private record Heard(Wish wish, long atMicros) {}
 
     /** A trim that was decided on, which waits for the promises made before that. Age alone would go as far as {@code lapsed}. */
@@ -69,6 +73,7 @@ final class TrimProposer {
     private final ArrayDeque<PendingTrim> pendingTrims = new ArrayDeque<>();
 
     private long promisedUntilMicros = Long.MIN_VALUE;
+    private long ledAtMicros;
 
     private AgreedAges agreed = AgreedAges.NONE;
 
@@ -76,6 +81,16 @@ final class TrimProposer {
         this.notes = notes;
         this.context = context;
         this.settingsCheck = settingsCheck;
+        this.ledAtMicros = context.loop().nowMicros();
+    }
+
+    /** Returns whether the shard has lately had a leader. Every replica asks this each round. */
+    boolean mayTrim(Shard shard) {
+        long now = context.loop().nowMicros();
+        if (shard.replica().leader() != Replica.NO_LEADER) {
+            ledAtMicros = now;
+        }
+        return now - ledAtMicros < ABSENCE_MICROS;
     }
 
     /** Forgets what it decided as leader. */

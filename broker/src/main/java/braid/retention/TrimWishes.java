@@ -1,5 +1,9 @@
 package braid.retention;
 
+import braid.history.StoredFile;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import static java.util.Objects.requireNonNull;
 import braid.catalog.DeletedRecords;
 import braid.catalog.RetentionRules;
 import braid.history.History;
@@ -17,23 +21,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped or its records deleted. */
+/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped, cut elsewhere or its records deleted. */
 final class TrimWishes {
     private final RetentionRules rules;
-    private final List<DeletedRecords> deleted;
+
+    /** For each table, up to where it is cut or its records are deleted. */
+    private final TableStamps unwanted;
+
     private final List<Shard> shards;
+
+    /** The shards that can make room, and their histories. */
+    private final List<Shard> able;
+
     private final List<History> histories;
     private final UnsavedSizes unsaved;
 
     /** Whether the tables' sizes are needed. Otherwise files only go whole. */
     private final boolean goesByTable;
 
-    TrimWishes(RetentionRules rules, List<DeletedRecords> deleted, List<Shard> shards, UnsavedSizes unsaved) {
-        this.deleted = deleted;
+    TrimWishes(RetentionRules rules, TableStamps cuts, List<DeletedRecords> deleted, List<Shard> shards, List<Shard> able, UnsavedSizes unsaved) {
+        this.unwanted = cuts.max(TableStamps.of(
+                Stamps.NONE, deleted.stream().collect(Collectors.toMap(DeletedRecords::table, DeletedRecords::through))));
+        this.able = able;
         this.rules = rules;
         this.shards = shards;
         this.unsaved = unsaved;
-        this.histories = shards.stream().map(shard -> shard.logs().history()).toList();
+        this.histories = able.stream().map(shard -> shard.logs().history()).toList();
         this.goesByTable = rules.limitTables()
                 || histories.stream().anyMatch(history -> history.sizes().hasTableTrims())
                 || (rules.cluster().limitsSize() && retainSeveralTables(shards));
@@ -54,21 +67,30 @@ final class TrimWishes {
      * @param canRewrite false on a full disk, where only whole files make room
      */
     List<TableStamps> excess(long roomBytes, boolean canRewrite) {
+        // The others count for no more than equal shares, so that their old files push out few new ones.
+        long room = roomBytes
+                - shards.stream()
+                        .filter(shard -> !able.contains(shard))
+                        .mapToLong(shard -> Math.min(shard.logs().history().bytesStored(), roomBytes / shards.size()))
+                        .sum();
         TableShares shares = new TableShares(goesByTable ? histories : List.of());
         shares.limitTables(rules);
-        boolean fits = !rules.cluster().limitsSize() || (goesByTable && canRewrite && shares.limitNode(roomBytes));
+        boolean fits = !rules.cluster().limitsSize() || (goesByTable && canRewrite && shares.limitNode(room));
         long[] wholeFiles = fits || unsaved.areAwaited()
-                ? new long[shards.size()]
+                ? new long[able.size()]
                 : SizeLimit.excessThrough(
-                        shards.stream()
+                        able.stream()
                                 .map(shard -> SizeLimit.Retained.of(
                                         shard.logs().history(), start -> unsaved.bytesOf(shard, start)))
                                 .toList(),
-                        roomBytes);
-        return IntStream.range(0, shards.size())
-                .mapToObj(at -> {
-                    TableStamps through =
-                            dropped(shards.get(at)).max(deleted(shards.get(at))).atLeast(wholeFiles[at]);
+                        room);
+        return shards.stream()
+                .map(shard -> {
+                    int at = able.indexOf(shard);
+                    if (at < 0) {
+                        return TableStamps.NONE;
+                    }
+                    TableStamps through = givenUp(shard).atLeast(wholeFiles[at]);
                     return goesByTable ? histories.get(at).sizes().extend(through.max(shares.through(at))) : through;
                 })
                 .toList();
@@ -112,19 +134,27 @@ final class TrimWishes {
                         .collect(Collectors.toMap(table -> table, table -> ended)));
     }
 
-    private TableStamps deleted(Shard shard) {
-        Map<Integer, Long> byTable = new HashMap<>();
-        for (DeletedRecords each : deleted) {
-            if (shard.logs()
-                    .retainedTables(PartitionSet.ofTables(each.table()))
-                    .findAny()
-                    .isPresent()) {
-                shard.logs().history().endedFiles().stream()
-                        .filter(file -> file.end() <= each.through())
-                        .forEach(file -> byTable.merge(each.table(), file.end(), Math::max));
-            }
+    /** Under the cluster's limit a node with only one table goes by whole files. */
+    private TableStamps givenUp(Shard shard) {
+        TableStamps below = filesThrough(unwanted, shard);
+        return dropped(shard).max(!goesByTable && rules.cluster().limitsSize() ? TableStamps.ofAll(below.highest()) : below);
+    }
+
+    /** Returns for each table that a shard retains the end of the last file which lies wholly at or below its stamp. */
+    private static TableStamps filesThrough(TableStamps stamps, Shard shard) {
+        if (stamps.isUniform()) {
+            return TableStamps.NONE;
         }
-        return TableStamps.of(Stamps.NONE, byTable);
+        NavigableSet<Long> ends = new TreeSet<>(List.of(Stamps.NONE));
+        shard.logs().history().endedFiles().stream()
+                .filter(StoredFile::isEnded)
+                .forEach(file -> ends.add(file.end()));
+        return TableStamps.of(
+                Stamps.NONE,
+                shard.logs()
+                        .retainedTables(PartitionSet.ofTables(stamps.tables()))
+                        .boxed()
+                        .collect(Collectors.toMap(table -> table, table -> requireNonNull(ends.floor(stamps.of(table))))));
     }
 
     private boolean mustEndFile(Shard shard) {

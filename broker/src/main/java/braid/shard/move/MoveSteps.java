@@ -88,7 +88,7 @@ public final class MoveSteps {
         ShardNews news = new ShardNews(loop, catalog);
         LossJudge judge = new LossJudge(catalog, leaders);
         dispatcher.serve(CheckSaved.class, (link, check) -> judge.checkSaved(check, news));
-        shards.serve(MoveProtocol.ReadPassedOver.class, new SuccessorStarts(catalog, leaders)::answer);
+        shards.serve(MoveProtocol.ReadPassedOver.class, new SuccessorStarts(shards.context)::answer);
         shards.serve(
                 CloseLog.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
         shards.serve(

@@ -65,7 +65,7 @@ public final class MergerSubscriptions {
 
     /** See {@link SuccessorStarts}. */
     CompletableFuture<PartitionSet> partitionsToRead(OpenWatch watch) {
-        return new SuccessorStarts(context.catalog(), context.leaders()).partitionsToRead(shard, watch);
+        return new SuccessorStarts(context).partitionsToRead(shard, watch);
     }
 
     public int size() {

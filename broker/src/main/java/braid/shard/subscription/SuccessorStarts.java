@@ -1,5 +1,8 @@
 package braid.shard.subscription;
 
+import braid.partition.PartitionLogs;
+import braid.peer.NodeContext;
+import braid.host.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -31,12 +34,14 @@ import java.util.concurrent.CompletableFuture;
  * <p>Nor may a successor's own start excuse what its predecessors still had for the reader, once they are retired.
  */
 public final class SuccessorStarts {
+    private final Loop loop;
     private final Catalog catalog;
     private final Leaders leaders;
 
-    public SuccessorStarts(Catalog catalog, Leaders leaders) {
-        this.catalog = catalog;
-        this.leaders = leaders;
+    public SuccessorStarts(NodeContext context) {
+        this.loop = context.loop();
+        this.catalog = context.catalog();
+        this.leaders = context.leaders();
     }
 
     /** Returns whether a watch needs {@link #partitionsToRead}. */
@@ -122,16 +127,16 @@ public final class SuccessorStarts {
                 .forEach((start, sameStart) -> history.trims()
                         .split(sameStart)
                         .values()
-                        .forEach(sameTrim -> parts.add(changedBetween(history, sameTrim, range.since(), start))));
+                        .forEach(sameTrim -> parts.add(changedBetween(shard.logs(), sameTrim, range.since(), start))));
         parts.add(passedOverAfter(shard, request.partitions(), request.earliestAt()));
         return Futures.all(parts).thenApply(all -> new PassedOver(PartitionSet.union(all)));
     }
 
     /** Once a trim has overtaken the start in a partition, nothing says any more whether the reader is owed its older changes. */
-    private static CompletableFuture<PartitionSet> changedBetween(
-            History history, PartitionSet partitions, long since, long start) {
+    private CompletableFuture<PartitionSet> changedBetween(
+            PartitionLogs logs, PartitionSet partitions, long since, long start) {
         Set<Long> changed = new HashSet<>();
-        return history.withLastTrimmed(partitions, trimmed -> {
+        return logs.history().withLastTrimmed(partitions, trimmed -> {
                     trimmed.stream()
                             .filter(last -> last.stamp() > since)
                             .forEach(last -> changed.add(last.partition()));
@@ -139,11 +144,11 @@ public final class SuccessorStarts {
                 })
                 .thenCompose(after -> after > start
                         ? CompletableFuture.failedFuture(overtaken())
-                        : history.survey(partitions, after, start, piece -> {
+                        : new Survey(loop, logs, partitions, piece -> {
                                     for (RunIndex run = piece.runIndex(); run.next(); ) {
                                         changed.add(run.partition());
                                     }
-                                })
+                                }).between(after, start)
                                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                                         ? Futures.refused(
                                                 ErrorCode.BUSY, "History was trimmed while its start was looked for.")

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * partitions, and another feed's only a trim that passes a move. Without a note a cursor may expire in vain, but never skips.
  */
 public final class TrimNotes {
-    private static final int READ_BYTES = 512 << 10;
 
     private record Subject(int shard, long feedIdentity, int recoveries) {}
 
@@ -117,30 +116,10 @@ public final class TrimNotes {
         History history = shard.logs().history();
         Sketch sketch = new Sketch(feed, before);
         return history.withLastTrimmed(partitions, sketch::takeTrimmed)
-                .thenCompose(after -> survey(shard, partitions, isEmptied ? end : after, end, sketch))
+                .thenCompose(after -> new Survey(context.loop(), shard.logs(), partitions, sketch::take).between(isEmptied ? end : after, end))
                 .thenApply(surveyed -> sketch.hasNews || isEmptied
                         ? save(shard, feed, subject, sketch.toNote(recoveries, end))
                         : newest);
-    }
-
-    /** What a full or slow disk has kept out of history is read from memory. */
-    private CompletableFuture<Void> survey(Shard shard, PartitionSet partitions, long after, long end, Sketch sketch) {
-        History history = shard.logs().history();
-        long stored = Math.min(end, history.durable().through());
-        if (after >= end) {
-            return completedFuture(null);
-        } else if (after < stored) {
-            return history.survey(partitions, after, stored, sketch::take)
-                    .thenCompose(surveyed -> survey(shard, partitions, stored, end, sketch));
-        }
-        return shard.logs()
-                .read(partitions, Position.endOf(after), end, READ_BYTES)
-                .thenComposeAsync(
-                        slice -> {
-                            slice.pieces().forEach(sketch::take);
-                            return survey(shard, partitions, slice.through(), end, sketch);
-                        },
-                        context.loop());
     }
 
     private Newest save(Shard shard, Feed feed, Subject subject, TrimNote note) {

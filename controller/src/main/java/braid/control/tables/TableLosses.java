@@ -1,5 +1,8 @@
 package braid.control.tables;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import braid.retention.RetentionProtocol.Part;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.PartitionSet;
@@ -60,9 +63,9 @@ public final class TableLosses {
         long millis = retention.millisUnder(catalog.retentionMillis());
         return context.clock()
                 .compare()
-                .thenCompose(now -> cutsForSize(retention)
-                        .thenCompose(cuts -> askEach(shard -> olderThan(millis, context, shard)
-                                        .thenApply(old -> Math.max(old, cuts.getOrDefault(shard, Stamps.NONE))))
+                .thenCompose(now -> cutForSize(retention)
+                        .thenCompose(cut -> askEach(shard -> olderThan(millis, context, shard)
+                                        .thenApply(old -> Math.max(old, cut)))
                                 .thenCompose(through -> count(
                                         shard -> through.getOrDefault(shard, Stamps.NONE),
                                         through.values().stream()
@@ -72,23 +75,32 @@ public final class TableLosses {
                                                 .reduce(millis, Math::min)))));
     }
 
-    /** Returns by shard how far it would trim, if each lost the part by which the fullest node is over. */
-    private CompletableFuture<Map<Integer, Long>> cutsForSize(TableRetention retention) {
+    /** Returns the end of the newest file for which some node would have no room. All shards are cut there. */
+    private CompletableFuture<Long> cutForSize(TableRetention retention) {
         if (!retention.limitsSize()) {
-            return CompletableFuture.completedFuture(Map.of());
+            return CompletableFuture.completedFuture(Stamps.NONE);
         }
-        return askEach(shard -> leaders.call(new MeasureTable(shard, table, Long.MAX_VALUE))
-                        .thenApply(TableSize::bytes))
-                .thenCompose(sizes -> {
-                    Map<Integer, Long> byNode = new HashMap<>();
-                    sizes.forEach((shard, bytes) ->
-                            catalog.replicasOf(shard).forEach(node -> byNode.merge(node, bytes, Long::sum)));
-                    double kept = (double) retention.bytes()
-                            / byNode.values().stream().reduce(1L, Math::max);
-                    return askEach(shard -> leaders.call(
-                                    new MeasureTable(shard, table, (long) (kept * sizes.getOrDefault(shard, 0L))))
-                            .thenApply(TableSize::excessThrough));
-                });
+        return askEach(shard -> leaders.call(new MeasureTable(shard, table))).thenApply(sizes -> {
+            Map<Integer, List<Part>> byNode = new HashMap<>();
+            sizes.forEach((shard, size) -> catalog.replicasOf(shard)
+                    .forEach(node -> byNode.computeIfAbsent(node, absent -> new ArrayList<>())
+                            .addAll(size.parts())));
+            return byNode.values().stream()
+                    .mapToLong(parts -> newestBeyond(retention.bytes(), parts))
+                    .reduce(Stamps.NONE, Math::max);
+        });
+    }
+
+    private static long newestBeyond(long limitBytes, List<Part> parts) {
+        parts.sort(Comparator.comparingLong(Part::end).reversed());
+        long bytes = 0;
+        for (Part part : parts) {
+            bytes += part.bytes();
+            if (bytes > limitBytes) {
+                return part.end();
+            }
+        }
+        return Stamps.NONE;
     }
 
     private CompletableFuture<Losses> count(IntToLongFunction throughInShard, long safeLagMillis) {
@@ -99,8 +111,8 @@ public final class TableLosses {
                         new Losses(counts.values().stream().reduce(0L, Long::sum), List.copyOf(silent), safeLagMillis));
     }
 
-    private CompletableFuture<Map<Integer, Long>> askEach(Function<Integer, CompletableFuture<Long>> question) {
-        Map<Integer, Long> answers = new TreeMap<>();
+    private <T> CompletableFuture<Map<Integer, T>> askEach(Function<Integer, CompletableFuture<T>> question) {
+        Map<Integer, T> answers = new TreeMap<>();
         return Futures.all(catalog.shardIds().stream()
                         .filter(shard -> !silent.contains(shard))
                         .map(shard -> question.apply(shard)

@@ -1,0 +1,25 @@
+package braid.catalog;
+
+import braid.model.Stamps;
+import braid.model.TableStamps;
+import java.util.stream.Collectors;
+
+/**
+ * The stamp of the last change that a size limit has taken from a table, in any shard. All shards give up the table's changes up to
+ * it, so what is left has one beginning, as a Kafka partition needs.
+ *
+ * @param recoveries how many forced recoveries and restores the cluster had had. A later one may bring the changes back
+ */
+public record TableCut(int table, long through, int recoveries) {
+    /** By table id. */
+    public static final Kind<TableCut> KIND = new Kind<>("cuts/", TableCut.class);
+
+    /** Returns those that still hold. */
+    public static TableStamps allIn(Catalog catalog) {
+        return TableStamps.of(
+                Stamps.NONE,
+                catalog.all(KIND, "").stream()
+                        .filter(cut -> cut.recoveries == catalog.recoveries().size())
+                        .collect(Collectors.toMap(TableCut::table, TableCut::through)));
+    }
+}
