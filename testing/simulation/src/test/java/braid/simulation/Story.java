@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.retention.RetentionProtocol.CutTables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,7 +136,7 @@ public abstract class Story {
                 .reshape(changes.name(), new Shape.Move("", List.of(new Span(partition, partition)), stream));
     }
 
-    private String keyWhosePartition(IntPredicate fits) {
+    protected String keyWhosePartition(IntPredicate fits) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "key" + i)
                 .filter(key -> fits.test(orders.partitionOf(Bytes.utf8(key))))
@@ -238,6 +239,15 @@ public abstract class Story {
     /** Cuts a node off from the other nodes, but not from clients. */
     public void cutFromPeers(SimNode node) {
         cluster.nodes.forEach(other -> network.cut(node.name(), other.name()));
+    }
+
+    /** Leaves each shard to trim by itself under a size limit, as it does until the catalog has heard of that. */
+    protected void keepCutsFromTheCatalog() {
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof CutTables)) {
+                wire.accept(envelope, 0);
+            }
+        });
     }
 
     /** Loses every change of the catalog on its way to these nodes, and any messages of other types that are named. */

@@ -120,15 +120,12 @@ final class OffsetFetches {
                 || last.outsiders().contains(consumer)) {
             return completedFuture(null);
         }
-        CompletableFuture<Void> noted = call.broker()
-                .coordinator
-                .find(call.broker(), call.caller(), call.request().groupId())
-                .thenCompose(stored -> {
-                    if (stored.exists() && stored.group.phase() == Group.Phase.EMPTY) {
-                        stored.group.onOutsider(consumer);
-                    }
-                    return stored.settle();
-                });
+        CompletableFuture<Void> noted = call.group(call.request().groupId()).thenCompose(stored -> {
+            if (stored.exists() && stored.group.phase() == Group.Phase.EMPTY) {
+                stored.group.onOutsider(consumer);
+            }
+            return stored.settle();
+        });
         // Whoever may only look at the group, or has asked another node, still gets its answer.
         return noted.exceptionally(refused -> null);
     }
@@ -285,9 +282,7 @@ final class OffsetFetches {
         if (starts.isEmpty()) {
             return completedFuture(null);
         }
-        return call.broker()
-                .coordinator
-                .find(call.broker(), call.caller(), call.request().groupId())
+        return call.group(call.request().groupId())
                 .thenCompose(stored -> {
                     List<KafkaOffset> absent = starts.stream()
                             .filter(start -> stored.identityOf(Commits.partitionOf(start))
