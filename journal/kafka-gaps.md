@@ -29,7 +29,7 @@ having the timestamp 0, not the time of their saving. The tests had only topics 
 
 ## The beginning of a partition under a limit of size
 
-Not changed. A partition still begins after the last removed change of any of its shards. Say shard A has lost its changes up
+The last option was [built later](lifetimes.md#one-stamp-in-all-shards). A partition begins after the last removed change of any of its shards. Say shard A has lost its changes up
 to T, and shard B still has some before T. Their true offsets need A's count at each of their stamps, which is gone.
 
 | Option | Why not |

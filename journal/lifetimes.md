@@ -53,14 +53,34 @@ The readiness tree lists a shard's tables by taking each branch of one table who
 - After a loss of the catalog, `cluster set` with both limits needed no `--force`, since the operator had vouched for them. A table's own retention that the restore had brought back would then have trimmed with a preview of 0 changes.
   Now such a cluster's preview counts every table, and needs `--force`.
 
-## Not built: one stamp in all shards
+## One stamp in all shards
 
-Under a size limit each shard still cuts a table at the end of one of its own files. The plan was to cut it at one stamp, so that a Kafka partition always has a beginning. Since then
-[`--earliest kept`](declared-starts.md) gives it one: the highest of those cuts. What is left to gain is that other readers begin there too. The price is that quiet shards lose history which the limit does not need,
-and `UnevenTrimsTest.aFloodInOneShardHidesNothingOfAnother` and `onlyReadersOfWhatAFloodHasPushedOutAreTold` demand the opposite. So it needs a decision first.
+A size limit cut each shard at the end of one of its own files. A Kafka partition begins after the last removed change of any shard, so the older changes of the others were kept, and no offset led to them.
 
-It would go like this. A leader that has trimmed a table by size sends the stamp to all shards, without waiting for silent ones. Each closes it, and keeps the highest in a register.
-`TrimProposer.promise` counts that as given up, and `TrimWishes.excess` wishes for the files wholly below it. Those trims send no higher stamp, so nothing cascades.
+| Option | Verdict |
+| --- | --- |
+| Give those changes offsets | [No numbering is safe](kafka-gaps.md#the-beginning-of-a-partition-under-a-limit-of-size). |
+| A start asks all shards how far they have trimmed | Not built. A stream would need every shard, and the files would keep their room. |
+| A leader sends its stamp to all shards, which keep it in a register | Not built. It costs an entry in every shard for each trim of any, and a silent shard or a successor must be told again. |
+| Agree on the stamp first, and trim afterwards | Not built. A filling disk would wait for the catalog's disks. |
+| **Trim first, and then note the stamp in the catalog** (`TableCuts`) | Chosen. A node does so at most every 5 s. Every shard reads it from its copy, leaves out what is below it at a start, and drops the files that lie wholly below it. |
+
+The stamp is that of the table's last removed *change*, and not the end of the file. So a flood that shares files with a small table cuts that one no further than it must, and the trims that follow a cut never raise it.
+A recovery voids the cuts, since it may bring changes back. Leaders then find them again in their own trims.
+
+**What had to change with it.**
+
+- Files go oldest first, and no longer from the shard that holds most. One file of a busy shard would otherwise take all of a quiet one's older history with it.
+- Then a shard without a leader has the oldest files, which cannot go, and the others would grow to the whole limit beside it. After 10 s it is left out, and counts for at most an equal share.
+- A start can now lie among changes that are not sealed. `SuccessorStarts` surveyed only files, and would have refused such a reader until the next seal.
+- A shard closes the cut as soon as it hears of it. One that was away, with a slow clock, would otherwise go on saving changes below it.
+- The preview of a table's size limit finds the one stamp, where it took a like share from each shard.
+
+**The price** is that quiet shards lose history as early as busy ones, also on nodes that have room. A Kafka consumer gains only what the freed room holds: the other readers now begin where it does.
+Its default start is still refused while size has taken young records, since Kafka has no notice. What a shard saved while it was cut off, with a clock that is behind, goes with the cut.
+
+**Nothing of `stranded` could be deleted.** Kept changes still lie among removed ones for the seconds until a cut is on record, after [a long outage](closed-ends.md), and in a feed of several tables.
+`UnevenTrimsTest` and one case of `TrimmedStartsTest` keep their assertions, and now keep the cuts from the catalog. The expected failure demanded that Kafka get the quiet shard's changes. `TableCutsTest` demands that it get what the library gets.
 
 ## What is left
 

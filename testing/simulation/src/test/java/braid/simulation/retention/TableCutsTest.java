@@ -1,5 +1,9 @@
 package braid.simulation.retention;
 
+import braid.catalog.Catalog;
+import static java.util.stream.Collectors.joining;
+import java.util.random.RandomGenerator;
+import java.util.function.BooleanSupplier;
 import braid.config.NodeConfig.Moves;
 import braid.simulation.RangeMoves;
 import braid.history.StoredFile;
@@ -76,12 +80,8 @@ class TableCutsTest extends Story {
     @Test
     void theOldestFilesGoFirstThoughAnotherShardHoldsMore() {
         startUnderALimit(3);
-        while (storedIn(QUIET) < LIMIT / 3) {
-            write(QUIET);
-        }
-        while (trimmedIn(QUIET) == 0 && trimmedIn(BUSY) == 0) {
-            write(BUSY);
-        }
+        writeWhile(QUIET, () -> storedIn(QUIET) < LIMIT / 3);
+        writeWhile(BUSY, () -> trimmedIn(QUIET) == 0 && trimmedIn(BUSY) == 0);
         pass(10);
 
         assertThat(storedIn(BUSY)).isGreaterThan(storedIn(QUIET));
@@ -92,9 +92,7 @@ class TableCutsTest extends Story {
     @Test
     void anotherNodesShardFreesItsFilesAndExpiresItsCursors() {
         startUnderALimit(6);
-        while (!historyOf(QUIET).hasEndedFiles()) {
-            write(QUIET);
-        }
+        writeWhile(QUIET, () -> !historyOf(QUIET).hasEndedFiles());
         Cursor early = readToEnd(reader().limit(1)).lastCursor();
         floodUntilTrimmed();
 
@@ -125,17 +123,19 @@ class TableCutsTest extends Story {
 
     @Test
     void aShardWithoutALeaderDoesNotKeepItsNodesOverTheirLimit() {
-        startUnderALimit(3);
-        while (storedIn(QUIET) < LIMIT / 2) {
-            write(QUIET);
-        }
+        startUnderALimit(5);
+        List<SimNode> down = cluster.replicasOf(QUIET).stream().filter(node -> !cluster.replicasOf(BUSY).contains(node)).toList();
+        assertThat(down).hasSize(2);
+        assertThat(cluster.replicasOf(Catalog.SHARD)).as("%s", down).filteredOn(down::contains).hasSizeLessThan(2);
+        writeWhile(QUIET, () -> storedIn(QUIET) < LIMIT / 3);
         long stuck = storedIn(QUIET);
-        SILENCE
+        down.forEach(node -> node.host.kill());
         pass(15);
 
         floodUntilTrimmed();
 
-        assertThat(stuck + storedIn(BUSY)).isLessThan(LIMIT * 5 / 4);
+        assertThat(stuck + storedIn(BUSY)).isLessThanOrEqualTo(LIMIT);
+        down.forEach(SimNode::restart);
     }
 
     @Test
@@ -149,7 +149,7 @@ class TableCutsTest extends Story {
         floodUntilTrimmed();
         Write kept = save(keyIn(QUIET));
 
-        assertThat(readToEnd(reader()).changes.stream().filter(write -> write.partition == cut.partition))
+        assertThat(readToEnd(reader()).changes.stream().filter(write -> write.position().partition() == cut.position().partition()))
                 .containsExactly(kept);
     }
 
@@ -158,16 +158,20 @@ class TableCutsTest extends Story {
         start(new Plan(nodes, Math.max(2, nodes / 3), policy, SMALL), 20, 1);
     }
 
-    private void write(int shard) {
+    private void writeWhile(int shard, BooleanSupplier condition) {
         String key = keyIn(shard);
-        IntStream.range(0, 10).forEach(round -> save(200, i -> key));
-        pass(2);
+        RandomGenerator random = cluster.random();
+        for (int round = 0; condition.getAsBoolean(); round++) {
+            assertThat(round).as("rounds of writes").isLessThan(100);
+            // Values that do not compress fill the limit with few changes.
+            IntStream.range(0, 20).forEach(i -> writer.write(orders, key, random.ints(20).mapToObj(Integer::toHexString).collect(joining())));
+            world.runUntil(writer::isDone);
+            pass(2);
+        }
     }
 
     private void floodUntilTrimmed() {
-        while (trimmedIn(BUSY) == 0) {
-            write(BUSY);
-        }
+        writeWhile(BUSY, () -> trimmedIn(BUSY) == 0);
         pass(10);
     }
 
