@@ -63,20 +63,24 @@ A size limit cut each shard at the end of one of its own files. A Kafka partitio
 | A start asks all shards how far they have trimmed | Not built. A stream would need every shard, and the files would keep their room. |
 | A leader sends its stamp to all shards, which keep it in a register | Not built. It costs an entry in every shard for each trim of any, and a silent shard or a successor must be told again. |
 | Agree on the stamp first, and trim afterwards | Not built. A filling disk would wait for the catalog's disks. |
-| **Trim first, and then note the stamp in the catalog** (`TableCuts`) | Chosen. A node does so at most every 5 s. Every shard reads it from its copy, leaves out what is below it at a start, and drops the files that lie wholly below it. |
+| **Trim first, and then note the stamp in the catalog** (`TableCuts`) | Chosen. A node does so at most every 5 s. Every shard reads it from its copy, and leaves out what is below it at a start. |
+| The same, and every shard drops its files below the cut | Built, and taken back. Six cases of `FreeingRoomTest` failed: evenly written shards end their files together, so freeing one file took all six. Files now go only as a node needs room, and a cursor below the cut goes on until then. |
 
-The stamp is that of the table's last removed *change*, and not the end of the file. So a flood that shares files with a small table cuts that one no further than it must, and the trims that follow a cut never raise it.
+The stamp is that of the table's last removed *change*, and not the end of the file. So a flood that shares files with a small table cuts that one no further than it must.
+Pinned tables are not cut. Each of their Kafka partitions is in one shard, so a cut would only hide a quiet partition's records.
 A recovery voids the cuts, since it may bring changes back. Leaders then find them again in their own trims.
 
 **What had to change with it.**
 
-- Files go oldest first, and no longer from the shard that holds most. One file of a busy shard would otherwise take all of a quiet one's older history with it.
+- Files go oldest first, and no longer from the shard that holds most. One file of a busy shard would otherwise hide all of a quiet one's older history.
+  A node with one table no longer has a rule of its own. Full disks keep the old order: with the new one, six cases with a cut link took a file too many.
 - Then a shard without a leader has the oldest files, which cannot go, and the others would grow to the whole limit beside it. After 10 s it is left out, and counts for at most an equal share.
 - A start can now lie among changes that are not sealed. `SuccessorStarts` surveyed only files, and would have refused such a reader until the next seal.
 - A shard closes the cut as soon as it hears of it. One that was away, with a slow clock, would otherwise go on saving changes below it.
 - The preview of a table's size limit finds the one stamp, where it took a like share from each shard.
 
-**The price** is that quiet shards lose history as early as busy ones, also on nodes that have room. A Kafka consumer gains only what the freed room holds: the other readers now begin where it does.
+**The price** is that quiet shards lose history as early as busy ones, and that a new reader passes over up to a file in every shard which is still on disk. That is an eighth of the history, but all of it if a limit is first set while each shard has one file.
+A Kafka consumer gains only the room that the quiet shards' old files had taken. For the rest, the other readers now begin where it does.
 Its default start is still refused while size has taken young records, since Kafka has no notice. What a shard saved while it was cut off, with a clock that is behind, goes with the cut.
 
 **Nothing of `stranded` could be deleted.** Kept changes still lie among removed ones for the seconds until a cut is on record, after [a long outage](closed-ends.md), and in a feed of several tables.

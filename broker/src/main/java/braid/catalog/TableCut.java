@@ -5,8 +5,8 @@ import braid.model.TableStamps;
 import java.util.stream.Collectors;
 
 /**
- * The stamp of the last change that a size limit has taken from a table, in any shard. All shards give up the table's changes up to
- * it, so what is left has one beginning, as a Kafka partition needs.
+ * The stamp of the last change that a size limit has taken from a table, in any shard. A start at the earliest leaves out the table's changes
+ * up to it in all shards, so what is left has one beginning, as a Kafka partition needs. Their files go only when a node needs the room.
  *
  * @param recoveries how many forced recoveries and restores the cluster had had. A later one may bring the changes back
  */

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * braid.history.RunningClock}, from when it saw the file end or {@linkplain ClosedEnds the others closed it}, and the leader goes by the majority. Nothing is trimmed, or
  * passed over, until the {@link SettingsCheck} has confirmed the settings that call for it.
  *
- * <p>What a size takes from a table in one shard, the others {@linkplain TableCuts give up too}.
+ * <p>What a size takes from a table in one shard, the others {@linkplain TableCuts leave out} for new readers.
  *
  * <p>A reader that starts at the earliest change gets a head start in two ways. Its start passes over the files that are
  * past retention, though those stay for a grace period. And no trim, not even by size, overtakes it for a few seconds.
@@ -116,10 +116,10 @@ public final class Retention {
         cuts.round(all, rules);
         TrimWishes wishes = new TrimWishes(
                 rules,
-                cuts.all(),
                 DeletedRecords.trimmableIn(context.catalog()),
                 all,
-                all.stream().filter(shard -> ledgerOf(shard).mayTrim(shard)).toList(),
+                // Full nodes must all choose alike, whichever leaders they hear.
+                all.stream().filter(shard -> ledgerOf(shard).mayTrim(shard) || shards.replicas().isDiskFull()).toList(),
                 unsaved);
         isMeasuring = true;
         Futures.whenDone(

@@ -1,7 +1,5 @@
 package braid.retention;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import braid.history.History;
 import braid.history.StoredFile;
 import java.util.Arrays;
@@ -9,8 +7,8 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Chooses the files that must go for a node to stay within its size: again and again, the file that ends first.
- * A table is cut at one stamp in all shards, so any other would take older ones with it.
+ * Chooses whole files for a node to stay within its size, where {@link TableShares} cannot, as on a full disk: again and again, the
+ * oldest file of the shard that holds most. So a shard that fills the disk waits for no other.
  *
  * <p>Of the files whose end is not saved yet, only one is chosen at a time. Their {@link UnsavedSizes} may be too low, and
  * become exact with the room that the first leaves.
@@ -30,29 +28,29 @@ public final class SizeLimit {
 
     /** Returns, for each shard, the end of the last file to drop, or 0. */
     public static long[] excessThrough(List<Retained> shards, long limitBytes) {
-        long total = shards.stream()
+        long[] bytes = shards.stream()
                 .mapToLong(shard -> shard.openFileBytes
                         + shard.endedFiles.stream().mapToLong(StoredFile::bytes).sum())
-                .sum();
-        int[] dropped = new int[shards.size()];
-        long[] through = new long[shards.size()];
+                .toArray();
+        long total = Arrays.stream(bytes).sum();
+        int[] dropped = new int[bytes.length];
+        long[] through = new long[bytes.length];
         boolean choseUnsaved = false;
         while (total > limitBytes) {
-            int oldest = IntStream.range(0, shards.size())
-                    .filter(at -> dropped[at] < shards.get(at).endedFiles.size())
-                    .boxed()
-                    .min(Comparator.comparingLong(
-                            at -> shards.get(at).endedFiles.get(dropped[at]).end()))
-                    .orElse(-1);
-            if (oldest < 0) {
-                break; // The rest is in open files, which are about to be ended.
+            int largest = 0;
+            for (int i = 1; i < bytes.length; i++) {
+                largest = bytes[i] > bytes[largest] ? i : largest;
             }
-            StoredFile file = shards.get(oldest).endedFiles.get(dropped[oldest]++);
-            boolean isUnsaved = file.end() > shards.get(oldest).savedThrough;
+            if (dropped[largest] == shards.get(largest).endedFiles.size()) {
+                break; // The rest is in its open file, which is about to be ended.
+            }
+            StoredFile file = shards.get(largest).endedFiles.get(dropped[largest]++);
+            boolean isUnsaved = file.end() > shards.get(largest).savedThrough;
             if (!(isUnsaved && choseUnsaved)) {
-                through[oldest] = Math.max(through[oldest], file.end());
+                through[largest] = Math.max(through[largest], file.end());
             }
             choseUnsaved |= isUnsaved;
+            bytes[largest] -= file.bytes();
             total -= file.bytes();
         }
         return through;

@@ -1,5 +1,6 @@
 package braid.retention;
 
+import braid.model.Feed;
 import braid.retention.RetentionProtocol.CutTables;
 import braid.model.ShardRange;
 import braid.model.BraidException;
@@ -50,7 +51,7 @@ final class TableCuts {
         context.catalog().onChange(TableCut.KIND, table -> known = null);
     }
 
-    TableStamps all() {
+    private TableStamps all() {
         int recoveries = context.catalog().recoveries().size();
         if (known == null || known.recoveries != recoveries) {
             known = new Basis(TableCut.allIn(context.catalog()), recoveries);
@@ -132,11 +133,18 @@ final class TableCuts {
                         .history()
                         .withLastTrimmed(partitions, lasts -> byTable(lasts, trim))
                         .thenApply(lasts -> lasts.only(table -> lasts.of(table) > harmless.of(table)
+                                && isHashed(table)
                                 && (rules.cluster().limitsSize() || rules.of(table).limitsSize())
                                 && !proposer.isPastRetention(lasts.of(table), rules.of(table)))));
             }
         });
         return highestOf(parts);
+    }
+
+    /** A pinned table's Kafka partitions each lie in one shard, so they have their beginnings as it is. */
+    private boolean isHashed(int table) {
+        Feed feed = context.catalog().feed(table);
+        return feed != null && !feed.isPinned();
     }
 
     /** Leaves out what belongs to a trim that came meanwhile, and may be another table's. */

@@ -1,9 +1,5 @@
 package braid.retention;
 
-import braid.history.StoredFile;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import static java.util.Objects.requireNonNull;
 import braid.catalog.DeletedRecords;
 import braid.catalog.RetentionRules;
 import braid.history.History;
@@ -21,13 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped, cut elsewhere or its records deleted. */
+/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped or its records deleted. */
 final class TrimWishes {
     private final RetentionRules rules;
-
-    /** For each table, up to where it is cut or its records are deleted. */
-    private final TableStamps unwanted;
-
+    private final List<DeletedRecords> deleted;
     private final List<Shard> shards;
 
     /** The shards that can make room, and their histories. */
@@ -39,17 +32,16 @@ final class TrimWishes {
     /** Whether the tables' sizes are needed. Otherwise files only go whole. */
     private final boolean goesByTable;
 
-    TrimWishes(RetentionRules rules, TableStamps cuts, List<DeletedRecords> deleted, List<Shard> shards, List<Shard> able, UnsavedSizes unsaved) {
-        this.unwanted = cuts.max(TableStamps.of(
-                Stamps.NONE, deleted.stream().collect(Collectors.toMap(DeletedRecords::table, DeletedRecords::through))));
+    TrimWishes(RetentionRules rules, List<DeletedRecords> deleted, List<Shard> shards, List<Shard> able, UnsavedSizes unsaved) {
         this.able = able;
+        this.deleted = deleted;
         this.rules = rules;
         this.shards = shards;
         this.unsaved = unsaved;
         this.histories = able.stream().map(shard -> shard.logs().history()).toList();
         this.goesByTable = rules.limitTables()
-                || histories.stream().anyMatch(history -> history.sizes().hasTableTrims())
-                || (rules.cluster().limitsSize() && retainSeveralTables(shards));
+                || rules.cluster().limitsSize()
+                || histories.stream().anyMatch(history -> history.sizes().hasTableTrims());
     }
 
     /** Completes once the sizes that the wishes need are known, which is at once if they need none. */
@@ -75,7 +67,7 @@ final class TrimWishes {
                         .sum();
         TableShares shares = new TableShares(goesByTable ? histories : List.of());
         shares.limitTables(rules);
-        boolean fits = !rules.cluster().limitsSize() || (goesByTable && canRewrite && shares.limitNode(room));
+        boolean fits = !rules.cluster().limitsSize() || (canRewrite && shares.limitNode(room));
         long[] wholeFiles = fits || unsaved.areAwaited()
                 ? new long[able.size()]
                 : SizeLimit.excessThrough(
@@ -90,7 +82,7 @@ final class TrimWishes {
                     if (at < 0) {
                         return TableStamps.NONE;
                     }
-                    TableStamps through = givenUp(shard).atLeast(wholeFiles[at]);
+                    TableStamps through = dropped(shard).max(deleted(shard)).atLeast(wholeFiles[at]);
                     return goesByTable ? histories.get(at).sizes().extend(through.max(shares.through(at))) : through;
                 })
                 .toList();
@@ -115,15 +107,6 @@ final class TrimWishes {
                 rules.digest());
     }
 
-    private static boolean retainSeveralTables(List<Shard> shards) {
-        return shards.stream()
-                .flatMapToInt(shard -> shard.logs().retainedTables(PartitionSet.ALL, 2))
-                .distinct()
-                .skip(1)
-                .findAny()
-                .isPresent();
-    }
-
     private TableStamps dropped(Shard shard) {
         long ended = shard.logs().history().latest().openStart();
         return TableStamps.of(
@@ -134,27 +117,19 @@ final class TrimWishes {
                         .collect(Collectors.toMap(table -> table, table -> ended)));
     }
 
-    /** Under the cluster's limit a node with only one table goes by whole files. */
-    private TableStamps givenUp(Shard shard) {
-        TableStamps below = filesThrough(unwanted, shard);
-        return dropped(shard).max(!goesByTable && rules.cluster().limitsSize() ? TableStamps.ofAll(below.highest()) : below);
-    }
-
-    /** Returns for each table that a shard retains the end of the last file which lies wholly at or below its stamp. */
-    private static TableStamps filesThrough(TableStamps stamps, Shard shard) {
-        if (stamps.isUniform()) {
-            return TableStamps.NONE;
+    private TableStamps deleted(Shard shard) {
+        Map<Integer, Long> byTable = new HashMap<>();
+        for (DeletedRecords each : deleted) {
+            if (shard.logs()
+                    .retainedTables(PartitionSet.ofTables(each.table()))
+                    .findAny()
+                    .isPresent()) {
+                shard.logs().history().endedFiles().stream()
+                        .filter(file -> file.end() <= each.through())
+                        .forEach(file -> byTable.merge(each.table(), file.end(), Math::max));
+            }
         }
-        NavigableSet<Long> ends = new TreeSet<>(List.of(Stamps.NONE));
-        shard.logs().history().endedFiles().stream()
-                .filter(StoredFile::isEnded)
-                .forEach(file -> ends.add(file.end()));
-        return TableStamps.of(
-                Stamps.NONE,
-                shard.logs()
-                        .retainedTables(PartitionSet.ofTables(stamps.tables()))
-                        .boxed()
-                        .collect(Collectors.toMap(table -> table, table -> requireNonNull(ends.floor(stamps.of(table))))));
+        return TableStamps.of(Stamps.NONE, byTable);
     }
 
     private boolean mustEndFile(Shard shard) {

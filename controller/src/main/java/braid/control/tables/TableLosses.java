@@ -75,7 +75,7 @@ public final class TableLosses {
                                                 .reduce(millis, Math::min)))));
     }
 
-    /** Returns the end of the newest file for which some node would have no room. All shards are cut there. */
+    /** Returns the end of the newest file for which some node would have no room. New readers begin there in all shards. */
     private CompletableFuture<Long> cutForSize(TableRetention retention) {
         if (!retention.limitsSize()) {
             return CompletableFuture.completedFuture(Stamps.NONE);

@@ -203,11 +203,11 @@ class RetentionTest {
     }
 
     @Test
-    void theSizeLimitTakesTheFilesThatEndFirst() {
+    void theSizeLimitTakesFromTheShardThatHoldsMost() {
         List<Retained> shards = List.of(holding(2), holding(10), holding(7));
 
         assertThat(SizeLimit.excessThrough(shards, 1900)).containsExactly(0, 0, 0);
-        assertThat(SizeLimit.excessThrough(shards, 1200)).containsExactly(2, 3, 2);
+        assertThat(SizeLimit.excessThrough(shards, 1200)).containsExactly(0, 5, 2);
     }
 
     @Test

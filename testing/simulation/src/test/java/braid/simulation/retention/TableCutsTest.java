@@ -1,5 +1,7 @@
 package braid.simulation.retention;
 
+import braid.simulation.SimKafkaClient;
+import braid.model.Partitioner;
 import braid.catalog.Catalog;
 import static java.util.stream.Collectors.joining;
 import java.util.random.RandomGenerator;
@@ -32,7 +34,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What a size limit takes from a table in one shard, all shards give up. */
+/** What a size limit takes from a table in one shard, new readers pass over in all. */
 class TableCutsTest extends Story {
     private static final int QUIET = 0;
     private static final int BUSY = 1;
@@ -90,14 +92,32 @@ class TableCutsTest extends Story {
     }
 
     @Test
-    void anotherNodesShardFreesItsFilesAndExpiresItsCursors() {
+    void aCursorBelowTheCutGoesOnWhileItsOwnShardHasRoom() {
         startUnderALimit(6);
-        writeWhile(QUIET, () -> !historyOf(QUIET).hasEndedFiles());
-        Cursor early = readToEnd(reader().limit(1)).lastCursor();
+        changes = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
+        List<Write> quiet = save(20, i -> keyIn(QUIET));
+        Cursor early = readToEnd(reader(QUIET).limit(1)).lastCursor();
         floodUntilTrimmed();
 
-        await(() -> trimmedIn(QUIET) > 0);
-        assertThat(readToEnd(reader().after(early)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(readToEnd(reader(QUIET)).changes).isEmpty();
+        assertThat(readToEnd(reader(QUIET).after(early)).changes).isEqualTo(quiet.subList(1, quiet.size()));
+    }
+
+    @Test
+    void aPinnedTablesQuietPartitionKeepsItsBeginning() {
+        startUnderALimit(6);
+        Feed topic = world.await(cluster.operator.admin().createPinnedTable("events", 2, Partitioner.ANY));
+        int quiet = topic.tables().get(0).foundingShardOf(0) == QUIET ? 0 : 1;
+        var kafka = new SimKafkaClient(cluster, cluster.newHost("producer"));
+        world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), "events", quiet, List.of("key")));
+        for (int i = 0; i < 200; i++) {
+            world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), "events", 1 - quiet, List.of(world.noise(500))));
+        }
+        await(() -> trimmedIn(BUSY) > 0);
+        pass(10);
+
+        assertThat(world.await(cluster.operator.call(new FindOffset(topic.id(), quiet, Goal.EARLIEST, 0))).changes())
+                .isZero();
     }
 
     @Test
@@ -160,11 +180,10 @@ class TableCutsTest extends Story {
 
     private void writeWhile(int shard, BooleanSupplier condition) {
         String key = keyIn(shard);
-        RandomGenerator random = cluster.random();
         for (int round = 0; condition.getAsBoolean(); round++) {
             assertThat(round).as("rounds of writes").isLessThan(100);
             // Values that do not compress fill the limit with few changes.
-            IntStream.range(0, 20).forEach(i -> writer.write(orders, key, random.ints(20).mapToObj(Integer::toHexString).collect(joining())));
+            IntStream.range(0, 20).forEach(i -> writer.write(orders, key, world.noise(160)));
             world.runUntil(writer::isDone);
             pass(2);
         }
