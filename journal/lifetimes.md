@@ -84,7 +84,7 @@ A Kafka consumer gains only the room that the quiet shards' old files had taken.
 Its default start is still refused while size has taken young records, since Kafka has no notice. What a shard saved while it was cut off, with a clock that is behind, goes with the cut.
 
 **Nothing of `stranded` could be deleted.** Kept changes still lie among removed ones for the seconds until a cut is on record, after [a long outage](closed-ends.md), and in a feed of several tables.
-`UnevenTrimsTest` and one case of `TrimmedStartsTest` keep their assertions, and now keep the cuts from the catalog. The expected failure demanded that Kafka get the quiet shard's changes. `TableCutsTest` demands that it get what the library gets.
+`UnevenTrimsTest` and one case of `TrimmedStartsTest` keep their assertions, and now keep the cuts from the catalog. `KeptJournalTest`'s quiet shard now has a table of its own. The expected failure demanded that Kafka get the quiet shard's changes. `TableCutsTest` demands that it get what the library gets.
 
 ## What is left
 

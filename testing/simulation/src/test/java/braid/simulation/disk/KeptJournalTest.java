@@ -1,5 +1,6 @@
 package braid.simulation.disk;
 
+import braid.model.Table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,20 +75,24 @@ class KeptJournalTest extends Story {
     }
 
     @Test
-    void aQuietShardKeepsItsChangesWithoutKeepingItsNeighboursOverTheSizeLimit() {
+    void aQuietTableKeepsItsChangesWithoutKeepingItsNeighboursOverTheSizeLimit() {
         long limit = 8_000_000;
         start(new Policy(Policy.DEFAULT.retention(), limit, Policy.DEFAULT.replaceAfter()));
 
-        load(3_000, i -> i % 20 == 0 ? 1 : 0);
+        Table quiet = cluster.createTable("quiet", 20, "");
+
+        for (int round = 0; round < 150; round++) {
+            writer.write(quiet, keyIn(1), world.noise(VALUE_BYTES));
+            world.runUntil(writer::isDone);
+            load(19, i -> 0);
+        }
         pass(10);
 
         assertThat(bytesIn(0, "blocks.")).isPositive().isLessThan(limit);
 
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
-        int quiet = orders.partitionOf(Bytes.utf8(keyIn(1)));
-        assertThat(read(ReadOptions.feed("orders")
-                        .partition(quiet)
+        assertThat(read(ReadOptions.feed("quiet")
                         .from(Start.earliest())
                         .untilNow()))
                 .hasSize(150);
