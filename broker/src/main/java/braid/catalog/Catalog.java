@@ -288,6 +288,11 @@ public interface Catalog {
 
     /** Returns whether this copy has been the present one at some moment since the node started. */
     boolean hasBeenCurrent();
+
+    /** Returns whether the node has started on a copy of its folder, and this copy has not been the present one since. */
+    default boolean mayBeBackup() {
+        return false;
+    }
     /** Returns whether a shard has been recovered after the cluster's first so many recoveries. */
     default boolean wasRecoveredSince(int known, int shard) {
         List<Recovery> all = recoveries();

@@ -110,6 +110,7 @@ public final class CatalogCopy implements Catalog {
     private @Nullable RetentionRules rules;
     private @Nullable DroppedTables droppedTables;
     private final CompletableFuture<Void> current = new CompletableFuture<>();
+    private boolean isFromCopiedFolder;
 
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
@@ -399,6 +400,15 @@ public final class CatalogCopy implements Catalog {
     @Override
     public boolean hasBeenCurrent() {
         return current.isDone();
+    }
+
+    @Override
+    public boolean mayBeBackup() {
+        return isFromCopiedFolder && !hasBeenCurrent();
+    }
+
+    public void markFromCopiedFolder() {
+        isFromCopiedFolder = true;
     }
 
     public void markCurrent() {

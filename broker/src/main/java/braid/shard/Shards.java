@@ -138,6 +138,7 @@ public final class Shards {
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
     private final DiskSpace diskSpace;
+    private final boolean beganOnCopies;
 
     /** Replays the journal, and starts every replica in it. */
     public Shards(NodeContext context, Storage storage, Fetcher fetcher, OutgoingSubscriptions outgoingSubscriptions)
@@ -170,6 +171,7 @@ public final class Shards {
                 context.config().tuning().windowBytes());
         outgrown.forEach(replicas::markOutgrown);
         anchor.start(replicas);
+        this.beganOnCopies = anchor.isCopy() || replicas.areAnyCopied();
         context.catalog().onChange(this::holdOrRelease);
         replicas.keptSegments()
                 .allow(
@@ -216,6 +218,11 @@ public final class Shards {
 
     public Storage storage() {
         return storage;
+    }
+
+    /** Returns whether this process found a folder that may be a backup. */
+    public boolean beganOnCopies() {
+        return beganOnCopies;
     }
 
     public Replicas replicas() {

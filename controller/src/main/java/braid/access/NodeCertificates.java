@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * The nodes of a host share one, so it lasts for as long as it is any member's present one.
  *
  * <p>Once the catalog may lack the certificate of a removed node, any that it does not know waits for {@link HostAdmission}.
+ * A node on a backup cannot wait for the restore's record to learn that, so until it has joined it lets no stranger dial in.
  */
 final class NodeCertificates {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCertificates.class);
@@ -126,6 +127,12 @@ final class NodeCertificates {
         if (mustWait(hash)) {
             throw admission.turnAway(node, hash);
         }
+        if (catalog.mayBeBackup() && !link.isDialled() && isStranger(hash)) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Node %d has started on a copy of its folder, which does not know this host's certificate."
+                            .formatted(context.self()));
+        }
         shown.put(link, hash);
         link.onClosed(reason -> {
             shown.remove(link);
@@ -141,11 +148,22 @@ final class NodeCertificates {
         return !trusted.isEmpty() && !hash.isEmpty() && !trusted.contains(hash) && !admission.isAdmitted(hash);
     }
 
-    /** A node whose own certificate is new judges no other's, or nodes that all got new ones at once would elect no leader. */
+    /** A host that has answered at a member's address is none, since the restore may need its vote. */
+    private boolean isStranger(String hash) {
+        Set<String> known = findKnown();
+        return !known.isEmpty()
+                && !hash.isEmpty()
+                && !known.contains(hash)
+                && !admission.isAdmitted(hash)
+                && shown.entrySet().stream().noneMatch(each -> each.getKey().isDialled() && each.getValue().equals(hash));
+    }
+
     private Set<String> findTrusted() {
-        if (catalog.get(INCOMPLETE, "") == null && !hasRemovalWithoutRecord()) {
-            return Set.of();
-        }
+        return catalog.get(INCOMPLETE, "") == null && !hasRemovalWithoutRecord() ? Set.of() : findKnown();
+    }
+
+    /** A node whose own certificate is new judges no other's, or nodes that all got new ones at once would elect no leader. */
+    private Set<String> findKnown() {
         Set<String> known = catalog.members().stream()
                 .flatMap(member -> usedBy(member.node()).stream())
                 .collect(Collectors.toSet());

@@ -128,6 +128,9 @@ public final class Node {
         upkeep.start(shards);
         ErasedValueFiles erasedValues = Compaction.start(context, shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
+        if (shards.beganOnCopies()) {
+            catalog.markFromCopiedFolder();
+        }
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);

@@ -152,6 +152,11 @@ public final class Replicas {
         return replicas;
     }
 
+    /** Returns whether any replica is from a copy of the folder, and has since neither led nor caught up. */
+    public boolean areAnyCopied() {
+        return all.stream().anyMatch(replica -> replica.raft().hardState().copied());
+    }
+
     /** Tells the replicas, before any message, that their folder is a copy. Completes once they have saved that. */
     public CompletableFuture<Void> markCopied() {
         all.forEach(replica -> replica.command(raft -> raft.onCopied()));

@@ -142,6 +142,10 @@ public final class Anchor {
         return new BraidException(ErrorCode.DISK_FULL, "The folder's disk is full. Free some room.");
     }
 
+    public boolean isCopy() {
+        return isCopy;
+    }
+
     /** Tells replicas that have just been opened what was found. The signs of a copy stay until they have saved that. */
     public void start(Replicas replicas) {
         if (isCopy) {

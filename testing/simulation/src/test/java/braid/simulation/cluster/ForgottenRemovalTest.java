@@ -1,5 +1,8 @@
 package braid.simulation.cluster;
 
+import braid.replication.Replica;
+import braid.catalog.Catalog;
+import java.util.Collection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,17 +135,14 @@ class ForgottenRemovalTest {
                 .hasSize(3);
     }
 
-    @ExpectedToFail
+    @Test
     void aRemovedHostGetsNoCatalogWhileARestoreIsNotYetOnRecord() throws IOException {
-        List<SimDisk.Image> backup = backUp();
-        start(3, LEAVER);
-        world.await(client.admin().remove(3));
-        IntStream.range(0, 3).forEach(node -> world.host("db" + node).kill());
-        Node leaver = start(4, LEAVER);
+        assertThat(membersKnownToARemovedHostAfterARestore("founder")).isEmpty();
+    }
 
-        restore(backup, node -> "founder");
-
-        assertThat(leaver.context().catalog().members())
+    @ExpectedToFail
+    void aRemovedHostGetsNoCatalogFromNodesWhoseOwnCertificatesAreNew() throws IOException {
+        assertThat(membersKnownToARemovedHostAfterARestore(NEWCOMER))
                 .as(ExpectedToFail.SYMPTOM)
                 .isEmpty();
     }
@@ -185,6 +185,17 @@ class ForgottenRemovalTest {
         world.runFor(Duration.ofSeconds(25));
 
         assertThat(problems()).doesNotContain(LEAVER);
+    }
+
+    private Collection<?> membersKnownToARemovedHostAfterARestore(String certificate) throws IOException {
+        List<SimDisk.Image> backup = backUp();
+        start(3, LEAVER);
+        world.await(client.admin().remove(3));
+        IntStream.range(0, 3).forEach(node -> world.host("db" + node).kill());
+        Node leaver = start(4, LEAVER);
+
+        restore(backup, node -> certificate);
+        return leaver.context().catalog().members();
     }
 
     private List<SimDisk.Image> backUp() {
