@@ -3,7 +3,6 @@ package braid.wire;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +42,7 @@ final class Formats {
         } else if (type == long[].class) {
             return new Plain(new long[0], (out, value) -> out.writeLongs((long[]) value), ByteReader::readLongs);
         } else if (type == int[].class) {
-            return new Plain(
-                    new int[0],
-                    (out, value) -> out.writeLongs(
-                            Arrays.stream((int[]) value).asLongStream().toArray()),
-                    in -> Arrays.stream(in.readLongs())
-                            .mapToInt(ByteReader::exactInt)
-                            .toArray());
+            return new Plain(new int[0], (out, value) -> out.writeInts((int[]) value), ByteReader::readInts);
         } else if (type.isEnum()) {
             return enumOf(type.getEnumConstants());
         } else if (type.isSealed()) {
