@@ -1,8 +1,5 @@
 package braid.retention;
 
-import java.util.ArrayList;
-import java.util.List;
-import braid.retention.RetentionProtocol.Part;
 import braid.history.StoredFile;
 import braid.history.TableSizes;
 import braid.link.Futures;
@@ -13,9 +10,12 @@ import braid.model.TableStamps;
 import braid.partition.PartitionLogs;
 import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.MeasureTable;
+import braid.retention.RetentionProtocol.Part;
 import braid.retention.RetentionProtocol.TableSize;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Counted;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers questions about what a shard has not trimmed, where each table may be trimmed to a stamp of its own. */

@@ -119,7 +119,10 @@ public final class Retention {
                 DeletedRecords.trimmableIn(context.catalog()),
                 all,
                 // Full nodes must all choose alike, whichever leaders they hear.
-                all.stream().filter(shard -> ledgerOf(shard).mayTrim(shard) || shards.replicas().isDiskFull()).toList(),
+                all.stream()
+                        .filter(shard -> ledgerOf(shard).mayTrim(shard)
+                                || shards.replicas().isDiskFull())
+                        .toList(),
                 unsaved);
         isMeasuring = true;
         Futures.whenDone(

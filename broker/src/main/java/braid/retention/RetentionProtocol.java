@@ -1,9 +1,9 @@
 package braid.retention;
 
-import braid.link.LinkProtocol.Done;
 import braid.catalog.Catalog;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
+import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.model.PartitionSet;

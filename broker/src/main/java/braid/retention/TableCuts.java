@@ -1,21 +1,21 @@
 package braid.retention;
 
-import braid.model.Feed;
-import braid.retention.RetentionProtocol.CutTables;
-import braid.model.ShardRange;
-import braid.model.BraidException;
-import braid.link.Futures;
-import braid.catalog.RetentionRules;
-import braid.model.Position;
-import braid.model.PartitionIds;
-import braid.model.PartitionSet;
-import braid.shard.Shard;
-import braid.peer.NodeContext;
-import braid.model.Stamps;
-import braid.model.TableStamps;
-import braid.catalog.TableCut;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.RetentionRules;
+import braid.catalog.TableCut;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Feed;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.ShardRange;
+import braid.model.Stamps;
+import braid.model.TableStamps;
+import braid.peer.NodeContext;
+import braid.retention.RetentionProtocol.CutTables;
+import braid.shard.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -134,7 +134,8 @@ final class TableCuts {
                         .withLastTrimmed(partitions, lasts -> byTable(lasts, trim))
                         .thenApply(lasts -> lasts.only(table -> lasts.of(table) > harmless.of(table)
                                 && isHashed(table)
-                                && (rules.cluster().limitsSize() || rules.of(table).limitsSize())
+                                && (rules.cluster().limitsSize()
+                                        || rules.of(table).limitsSize())
                                 && !proposer.isPastRetention(lasts.of(table), rules.of(table)))));
             }
         });

@@ -1,6 +1,5 @@
 package braid.retention;
 
-import braid.replication.Replica;
 import braid.catalog.RetentionRules;
 import braid.compaction.TableValues;
 import braid.history.History;
@@ -12,6 +11,7 @@ import braid.model.Stamps;
 import braid.model.TableRetention;
 import braid.model.TableStamps;
 import braid.peer.NodeContext;
+import braid.replication.Replica;
 import braid.retention.RetentionProtocol.HeadStart;
 import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;

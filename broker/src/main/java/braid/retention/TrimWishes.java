@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped or its records deleted. */
 final class TrimWishes {
@@ -32,7 +31,12 @@ final class TrimWishes {
     /** Whether the tables' sizes are needed. Otherwise files only go whole. */
     private final boolean goesByTable;
 
-    TrimWishes(RetentionRules rules, List<DeletedRecords> deleted, List<Shard> shards, List<Shard> able, UnsavedSizes unsaved) {
+    TrimWishes(
+            RetentionRules rules,
+            List<DeletedRecords> deleted,
+            List<Shard> shards,
+            List<Shard> able,
+            UnsavedSizes unsaved) {
         this.able = able;
         this.deleted = deleted;
         this.rules = rules;

@@ -155,7 +155,9 @@ final class NodeCertificates {
                 && !hash.isEmpty()
                 && !known.contains(hash)
                 && !admission.isAdmitted(hash)
-                && shown.entrySet().stream().noneMatch(each -> each.getKey().isDialled() && each.getValue().equals(hash));
+                && shown.entrySet().stream()
+                        .noneMatch(each ->
+                                each.getKey().isDialled() && each.getValue().equals(hash));
     }
 
     private Set<String> findTrusted() {

@@ -1,13 +1,11 @@
 package braid.shard.subscription;
 
-import braid.partition.PartitionLogs;
-import braid.peer.NodeContext;
-import braid.host.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Emptied;
 import braid.history.History;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -18,7 +16,9 @@ import braid.model.RunIndex;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.TableStamps;
+import braid.partition.PartitionLogs;
 import braid.peer.Leaders;
+import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.move.MoveProtocol.PassedOver;
@@ -149,7 +149,8 @@ public final class SuccessorStarts {
             PartitionLogs logs, PartitionSet partitions, long since, long start) {
         Set<Long> changed = new HashSet<>();
         Set<Long> overtaken = new HashSet<>();
-        return logs.history().withLastTrimmed(partitions, trimmed -> {
+        return logs.history()
+                .withLastTrimmed(partitions, trimmed -> {
                     trimmed.stream()
                             .filter(last -> last.stamp() > since)
                             .forEach(last -> (last.stamp() > start ? overtaken : changed).add(last.partition()));
@@ -161,7 +162,8 @@ public final class SuccessorStarts {
                                     for (RunIndex run = piece.runIndex(); run.next(); ) {
                                         changed.add(run.partition());
                                     }
-                                }).between(after, start)
+                                })
+                                .between(after, start)
                                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                                         ? Futures.refused(
                                                 ErrorCode.BUSY, "History was trimmed while its start was looked for.")

@@ -1,12 +1,12 @@
 package braid.shard.subscription;
 
-import braid.model.Piece;
-import braid.model.Position;
-import braid.model.PartitionSet;
-import braid.partition.PartitionLogs;
-import braid.host.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.host.Loop;
+import braid.model.PartitionSet;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.partition.PartitionLogs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 

@@ -116,7 +116,8 @@ public final class TrimNotes {
         History history = shard.logs().history();
         Sketch sketch = new Sketch(feed, before);
         return history.withLastTrimmed(partitions, sketch::takeTrimmed)
-                .thenCompose(after -> new Survey(context.loop(), shard.logs(), partitions, sketch::take).between(isEmptied ? end : after, end))
+                .thenCompose(after -> new Survey(context.loop(), shard.logs(), partitions, sketch::take)
+                        .between(isEmptied ? end : after, end))
                 .thenApply(surveyed -> sketch.hasNews || isEmptied
                         ? save(shard, feed, subject, sketch.toNote(recoveries, end))
                         : newest);

@@ -1,7 +1,5 @@
 package braid.control.tables;
 
-import braid.retention.RetentionProtocol.CutTables;
-import braid.catalog.TableCut;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
@@ -9,6 +7,7 @@ import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
 import braid.catalog.Kind;
 import braid.catalog.RetentionRules;
+import braid.catalog.TableCut;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
@@ -32,6 +31,7 @@ import braid.protocol.TableProtocol.ReadRetentions;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.Retentions;
 import braid.protocol.TableProtocol.TableDrop;
+import braid.retention.RetentionProtocol.CutTables;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,5 @@
 package braid.control.tables;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import braid.retention.RetentionProtocol.Part;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.PartitionSet;
@@ -13,9 +10,11 @@ import braid.peer.NodeContext;
 import braid.retention.ReplicaAges;
 import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.MeasureTable;
-import braid.retention.RetentionProtocol.TableSize;
+import braid.retention.RetentionProtocol.Part;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.time.ShardDates;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +63,8 @@ public final class TableLosses {
         return context.clock()
                 .compare()
                 .thenCompose(now -> cutForSize(retention)
-                        .thenCompose(cut -> askEach(shard -> olderThan(millis, context, shard)
-                                        .thenApply(old -> Math.max(old, cut)))
+                        .thenCompose(cut -> askEach(shard ->
+                                        olderThan(millis, context, shard).thenApply(old -> Math.max(old, cut)))
                                 .thenCompose(through -> count(
                                         shard -> through.getOrDefault(shard, Stamps.NONE),
                                         through.values().stream()

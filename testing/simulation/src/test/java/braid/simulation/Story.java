@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.retention.RetentionProtocol.CutTables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import braid.model.View;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
+import braid.retention.RetentionProtocol.CutTables;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import braid.testing.SimDisk;

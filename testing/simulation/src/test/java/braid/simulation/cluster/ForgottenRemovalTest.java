@@ -1,8 +1,5 @@
 package braid.simulation.cluster;
 
-import braid.replication.Replica;
-import braid.catalog.Catalog;
-import java.util.Collection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +23,7 @@ import braid.wire.Bytes;
 import braid.wire.Envelope;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package braid.simulation.disk;
 
-import braid.model.Table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,11 +9,11 @@ import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
+import braid.model.Table;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import braid.testing.SimDisk;
-import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -92,9 +91,7 @@ class KeptJournalTest extends Story {
 
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
-        assertThat(read(ReadOptions.feed("quiet")
-                        .from(Start.earliest())
-                        .untilNow()))
+        assertThat(read(ReadOptions.feed("quiet").from(Start.earliest()).untilNow()))
                 .hasSize(150);
         assertThat(sum(node -> node.counter("history_repairs_total"))).isZero();
     }

@@ -1,36 +1,33 @@
 package braid.simulation.retention;
 
-import braid.simulation.SimKafkaClient;
-import braid.model.Partitioner;
-import braid.catalog.Catalog;
-import static java.util.stream.Collectors.joining;
-import java.util.random.RandomGenerator;
-import java.util.function.BooleanSupplier;
-import braid.config.NodeConfig.Moves;
-import braid.simulation.RangeMoves;
-import braid.history.StoredFile;
-import braid.history.History;
-import braid.model.ErrorCode;
-import braid.model.Cursor;
-import braid.model.Feed;
-import braid.model.Earliest;
-import braid.simulation.check.Write;
-import braid.simulation.SimKafkaConsumer;
-import braid.simulation.SimNode;
-import braid.simulation.SimCluster;
-import braid.simulation.Story;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.client.ReadOptions;
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
+import braid.history.History;
+import braid.history.StoredFile;
+import braid.model.Cursor;
+import braid.model.Earliest;
+import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.simulation.RangeMoves;
+import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimKafkaClient;
+import braid.simulation.SimKafkaConsumer;
+import braid.simulation.SimNode;
+import braid.simulation.Story;
+import braid.simulation.check.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -111,12 +108,14 @@ class TableCutsTest extends Story {
         var kafka = new SimKafkaClient(cluster, cluster.newHost("producer"));
         world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), "events", quiet, List.of("key")));
         for (int i = 0; i < 200; i++) {
-            world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), "events", 1 - quiet, List.of(world.noise(500))));
+            world.await(
+                    kafka.producePlainly(SimNode.kafkaAddressOf(0), "events", 1 - quiet, List.of(world.noise(500))));
         }
         await(() -> trimmedIn(BUSY) > 0);
         pass(10);
 
-        assertThat(world.await(cluster.operator.call(new FindOffset(topic.id(), quiet, Goal.EARLIEST, 0))).changes())
+        assertThat(world.await(cluster.operator.call(new FindOffset(topic.id(), quiet, Goal.EARLIEST, 0)))
+                        .changes())
                 .isZero();
     }
 
@@ -126,7 +125,8 @@ class TableCutsTest extends Story {
         List<SimNode> away = cluster.replicasOf(2);
         save(keyIn(2));
         away.forEach(node -> node.host.kill());
-        List<SimNode> others = cluster.nodes.stream().filter(node -> !away.contains(node)).toList();
+        List<SimNode> others =
+                cluster.nodes.stream().filter(node -> !away.contains(node)).toList();
         others.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
         pass(3);
         floodUntilTrimmed();
@@ -144,9 +144,14 @@ class TableCutsTest extends Story {
     @Test
     void aShardWithoutALeaderDoesNotKeepItsNodesOverTheirLimit() {
         startUnderALimit(5);
-        List<SimNode> down = cluster.replicasOf(QUIET).stream().filter(node -> !cluster.replicasOf(BUSY).contains(node)).toList();
+        List<SimNode> down = cluster.replicasOf(QUIET).stream()
+                .filter(node -> !cluster.replicasOf(BUSY).contains(node))
+                .toList();
         assertThat(down).hasSize(2);
-        assertThat(cluster.replicasOf(Catalog.SHARD)).as("%s", down).filteredOn(down::contains).hasSizeLessThan(2);
+        assertThat(cluster.replicasOf(Catalog.SHARD))
+                .as("%s", down)
+                .filteredOn(down::contains)
+                .hasSizeLessThan(2);
         writeWhile(QUIET, () -> storedIn(QUIET) < LIMIT / 3);
         long stuck = storedIn(QUIET);
         down.forEach(node -> node.host.kill());
@@ -169,7 +174,9 @@ class TableCutsTest extends Story {
         floodUntilTrimmed();
         Write kept = save(keyIn(QUIET));
 
-        assertThat(readToEnd(reader()).changes.stream().filter(write -> write.position().partition() == cut.position().partition()))
+        assertThat(readToEnd(reader()).changes.stream()
+                        .filter(write ->
+                                write.position().partition() == cut.position().partition()))
                 .containsExactly(kept);
     }
 
@@ -203,10 +210,14 @@ class TableCutsTest extends Story {
     }
 
     private long storedIn(int shard) {
-        return historyOf(shard).endedFiles().stream().mapToLong(StoredFile::bytes).sum();
+        return historyOf(shard).endedFiles().stream()
+                .mapToLong(StoredFile::bytes)
+                .sum();
     }
 
     private History historyOf(int shard) {
-        return SimCluster.shardOn(cluster.replicasOf(shard).get(0), shard).logs().history();
+        return SimCluster.shardOn(cluster.replicasOf(shard).get(0), shard)
+                .logs()
+                .history();
     }
 }
