@@ -23,6 +23,7 @@ import braid.wire.Bytes;
 import braid.wire.Envelope;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,17 +133,14 @@ class ForgottenRemovalTest {
                 .hasSize(3);
     }
 
-    @ExpectedToFail
+    @Test
     void aRemovedHostGetsNoCatalogWhileARestoreIsNotYetOnRecord() throws IOException {
-        List<SimDisk.Image> backup = backUp();
-        start(3, LEAVER);
-        world.await(client.admin().remove(3));
-        IntStream.range(0, 3).forEach(node -> world.host("db" + node).kill());
-        Node leaver = start(4, LEAVER);
+        assertThat(membersKnownToARemovedHostAfterARestore("founder")).isEmpty();
+    }
 
-        restore(backup, node -> "founder");
-
-        assertThat(leaver.context().catalog().members())
+    @ExpectedToFail
+    void aRemovedHostGetsNoCatalogFromNodesWhoseOwnCertificatesAreNew() throws IOException {
+        assertThat(membersKnownToARemovedHostAfterARestore(NEWCOMER))
                 .as(ExpectedToFail.SYMPTOM)
                 .isEmpty();
     }
@@ -185,6 +183,17 @@ class ForgottenRemovalTest {
         world.runFor(Duration.ofSeconds(25));
 
         assertThat(problems()).doesNotContain(LEAVER);
+    }
+
+    private Collection<?> membersKnownToARemovedHostAfterARestore(String certificate) throws IOException {
+        List<SimDisk.Image> backup = backUp();
+        start(3, LEAVER);
+        world.await(client.admin().remove(3));
+        IntStream.range(0, 3).forEach(node -> world.host("db" + node).kill());
+        Node leaver = start(4, LEAVER);
+
+        restore(backup, node -> certificate);
+        return leaver.context().catalog().members();
     }
 
     private List<SimDisk.Image> backUp() {
