@@ -91,7 +91,8 @@ final class CacheFiller {
                 loop,
                 partition.find(Goal.OFFSET, openedFor).thenCompose(start -> {
                     startAt(start);
-                    return startsRecently();
+                    // Its age only decides its turn, and takes two more questions to its shards.
+                    return needsAPlace() && readAheads.reserveFree(this) ? completedFuture(true) : startsRecently();
                 }),
                 this::begin,
                 refusal -> {
@@ -114,11 +115,15 @@ final class CacheFiller {
         if (closed) {
             return;
         }
-        if (openedFor < partition.end() && !partition.cache.isFurther(this)) {
+        if (needsAPlace() && !readAheads.hasPlaced(this)) {
             readAheads.await(this, recently);
         } else {
             read();
         }
+    }
+
+    private boolean needsAPlace() {
+        return !closed && openedFor < partition.end() && !partition.cache.isFurther(this);
     }
 
     /**

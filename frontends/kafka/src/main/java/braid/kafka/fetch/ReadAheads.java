@@ -45,6 +45,15 @@ final class ReadAheads {
         settleSoon();
     }
 
+    /** Gives a filler a place if one is free that nobody waits for, and returns whether it has. */
+    boolean reserveFree(CacheFiller filler) {
+        return waiting.isEmpty() && waitingBriefly.isEmpty() && placed.size() < places() && placed.add(filler);
+    }
+
+    boolean hasPlaced(CacheFiller filler) {
+        return placed.contains(filler);
+    }
+
     boolean isWaiting(CacheFiller filler) {
         return waitingBriefly.contains(filler)
                 || waiting.getOrDefault(filler.partition.feed.id(), Set.of()).contains(filler);
@@ -85,6 +94,10 @@ final class ReadAheads {
         done.forEach(CacheFiller::close);
     }
 
+    private long places() {
+        return Math.max(1, budgetBytes.getAsLong() / 2 / PLACE_BYTES);
+    }
+
     private long mostLiveBytes() {
         return budgetBytes.getAsLong() / 4;
     }
@@ -106,7 +119,7 @@ final class ReadAheads {
                     .getKey()
                     .close();
         }
-        long places = Math.max(1, budgetBytes.getAsLong() / 2 / PLACE_BYTES);
+        long places = places();
         while (placed.size() <= places + places / 4 && !waitingBriefly.isEmpty()) {
             CacheFiller next = waitingBriefly.iterator().next();
             waitingBriefly.remove(next);
