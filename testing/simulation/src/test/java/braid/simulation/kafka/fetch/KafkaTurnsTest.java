@@ -2,6 +2,8 @@ package braid.simulation.kafka.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
@@ -17,7 +19,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 
-/** A node with four places for partitions that are behind. */
+/** The places for partitions that are behind, of which a node with a small heap has four. */
 final class KafkaTurnsTest extends Story {
     private static final int PARTITIONS = 30;
     private static final int RECORDS = 300;
@@ -48,6 +50,21 @@ final class KafkaTurnsTest extends Story {
 
         // A connection's first fetch can take 1.1 s.
         assertThat(await(() -> Arrays.stream(offsets).sum() == RECORDS)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aConsumerThatFindsPlacesFreeWaitsForNoSearchByTime() {
+        start(3, 12, 300, PARTITIONS);
+        save(RECORDS, i -> "key" + i);
+        pass(5);
+        network.intercept((from, to, envelope, forward) -> forward.accept(
+                envelope, envelope.message() instanceof FindOffset find && find.goal() == Goal.STAMP_TIME ? 5_000_000 : 0));
+        long[] offsets = new long[PARTITIONS];
+
+        world.await(fetch(client("late"), changes.name(), offsets, 1 << 20));
+
+        assertThat(Arrays.stream(offsets).sum()).isEqualTo(RECORDS);
+        network.intercept(null);
     }
 
     private void fillArchive() {
