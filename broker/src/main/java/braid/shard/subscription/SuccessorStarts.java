@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Emptied;
 import braid.history.History;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -15,7 +16,9 @@ import braid.model.RunIndex;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.TableStamps;
+import braid.partition.PartitionLogs;
 import braid.peer.Leaders;
+import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.move.MoveProtocol.PassedOver;
@@ -33,12 +36,14 @@ import java.util.concurrent.CompletableFuture;
  * <p>Nor may a successor's own start excuse what its predecessors still had for the reader, once they are retired.
  */
 public final class SuccessorStarts {
+    private final Loop loop;
     private final Catalog catalog;
     private final Leaders leaders;
 
-    public SuccessorStarts(Catalog catalog, Leaders leaders) {
-        this.catalog = catalog;
-        this.leaders = leaders;
+    public SuccessorStarts(NodeContext context) {
+        this.loop = context.loop();
+        this.catalog = context.catalog();
+        this.leaders = context.leaders();
     }
 
     /** Returns whether a watch needs {@link #partitionsToRead}. */
@@ -134,17 +139,18 @@ public final class SuccessorStarts {
                 .forEach((start, sameStart) -> history.trims()
                         .split(sameStart)
                         .values()
-                        .forEach(sameTrim -> parts.add(changedBetween(history, sameTrim, range.since(), start))));
+                        .forEach(sameTrim -> parts.add(changedBetween(shard.logs(), sameTrim, range.since(), start))));
         parts.add(passedOverAfter(shard, request.partitions(), request.earliestAt()));
         return Futures.all(parts).thenApply(PassedOver::union);
     }
 
     /** Once a trim has overtaken the start in a partition, nothing says any more whether the reader is owed its older changes. */
-    private static CompletableFuture<PassedOver> changedBetween(
-            History history, PartitionSet partitions, long since, long start) {
+    private CompletableFuture<PassedOver> changedBetween(
+            PartitionLogs logs, PartitionSet partitions, long since, long start) {
         Set<Long> changed = new HashSet<>();
         Set<Long> overtaken = new HashSet<>();
-        return history.withLastTrimmed(partitions, trimmed -> {
+        return logs.history()
+                .withLastTrimmed(partitions, trimmed -> {
                     trimmed.stream()
                             .filter(last -> last.stamp() > since)
                             .forEach(last -> (last.stamp() > start ? overtaken : changed).add(last.partition()));
@@ -152,11 +158,12 @@ public final class SuccessorStarts {
                 })
                 .thenCompose(after -> after > start
                         ? completedFuture(null)
-                        : history.survey(partitions, after, start, piece -> {
+                        : new Survey(loop, logs, partitions, piece -> {
                                     for (RunIndex run = piece.runIndex(); run.next(); ) {
                                         changed.add(run.partition());
                                     }
                                 })
+                                .between(after, start)
                                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                                         ? Futures.refused(
                                                 ErrorCode.BUSY, "History was trimmed while its start was looked for.")
