@@ -1,57 +1,122 @@
 # The wait through Kafka
 
-The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.**
+The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was halved.
+
+All figures are from three nodes and their clients on one machine of 32 cores that ran nothing else, with one disk. Every delivery was checked. Times are p50 / p99 in ms.
 
 ```
-bench/kafka/run workloads/speed/kafka-defaults.json --braid-door both --set warmup_s=15 --set measure_s=7 --kafka producer.linger.ms=5 \
-    --kafka producer.batch.size=16384 --kafka consumer.fetch.min.bytes=1 --kafka consumer.fetch.max.wait.ms=500 --kafka consumer.max.poll.records=500
-bench/kafka/run workloads/tidewell-3-nodes.json --braid-door both --set warmup_s=18 --set measure_s=7 --kafka producer.linger.ms=5 --kafka consumer.fetch.max.wait.ms=10
+D="workloads/speed/kafka-defaults.json --set warmup_s=14 --set measure_s=7 --kafka producer.linger.ms=5 --kafka producer.batch.size=16384
+    --kafka consumer.fetch.min.bytes=1 --kafka consumer.fetch.max.wait.ms=500 --kafka consumer.max.poll.records=500"
+bench/kafka/run $D --braid-door both      # hashed tables
+bench/kafka/run $D --braid-door topic     # a topic that the clients create, which is pinned
 ```
 
-All figures are single runs on a machine of 32 cores that ran nothing else, of bedb0c10 (12f77c69 with the changes below behind switches). Every delivery was checked.
+## Beside Apache Kafka
 
-## Default clients
+Tidewell on three nodes, with sixty teams. Three runs in turn at 43fffffc, of 10 s after 25, on a quiet host.
 
-**A mistake:** to fit more variants into the time, two clusters ran side by side, on 16 cores each and one disk. Even the library's writes then took 12 to 14 ms, so compare the rows only with each other, and by the last column.
+| System | Wait of each run | Cores, servers + clients |
+| --- | --- | --- |
+| Braid's library, with fsync and default settings | 10.3 / 17.8, 10.4 / 17.5, 10.2 / 17.4 | 3.6 to 4.1 + 4.7 to 5.3 |
+| Kafka 4.4.0 without fsync | 13.7 / 29.2, 14.1 / 29.4, 14.0 / 32.5 | 11.7 to 11.9 + 12.7 to 12.9 |
+| Kafka with fsync | 242 / 401, 228 / 381, 226 / 373 | 2.5 to 2.6 + 5.1 to 5.5 |
 
-| Written through | Build | Acknowledged, p50 / p99 | Wait, p50 / p99 | Wait less acknowledgement |
-| --- | --- | --- | --- | --- |
-| Kafka | 0.6.1 | 58.6 / 97.8 | 58.4 / 102.9 | -0.2 / 5.1 |
-| Kafka | None of the changes | 60.9 / 98.8 | 61.7 / 105.5 | 0.8 / 6.7 |
-| Kafka | Only questions that overlap | 74.2 / 142.3 | 73.2 / 146.4 | -1.0 / 4.1 |
-| Kafka | Only settling by the subscription | 70.1 / 134.1 | 71.2 / 142.3 | 1.1 / 8.2 |
-| Kafka | All | 53.2 / 97.8 | 52.0 / 99.8 | -1.2 / 2.0 |
-| The library | None | 11.5 / 21.6 | 13.1 / 28.8 | 1.6 / 7.2 |
-| The library | All | 14.0 / 26.0 | 14.2 / 29.1 | 0.2 / 3.1 |
+Braid waits 0.6 times as long as Kafka without fsync, and the aim was 0.4. With the same settings Kafka [once had 95 ms](kafka-tuning.md), after a shorter warm-up.
 
-The host withheld 2.5 cores from the third and fourth rows. The changes are to [the question that each fetch asks](bugs/busy-consumers-end-is-old.md):
+```
+O="workloads/tidewell-3-nodes.json --set warmup_s=25 --set measure_s=10"
+./braid bench $O
+K="$O --set streams=4 --kafka producer.batch.size=262144"     # on JDK 25
+bench/kafka/run $K --kafka producer.linger.ms=5 --kafka consumer.fetch.max.wait.ms=10
+bench/kafka/run $K --fsync --kafka producer.linger.ms=20 --kafka consumer.fetch.max.wait.ms=15
+```
+
+## Where a default client's wait goes
+
+An idempotent producer's batch for a hashed table takes three commits in a row: [the reservation](late-parts.md) of its keys in each shard, the intake's round, and its parts.
+Twelve shards have four intakes, so a tick has up to 100 entries where the library's writers make 12. A default producer's batch has about one record.
+
+Timers in a build of its own (branch `kwait-lab`) gave these stages for one node, in single runs. A sync took 0.7 / 3.1.
+
+| Stage | Before | With the wider window |
+| --- | --- | --- |
+| At the frontend, for a place in the window | 0.1 / **33.8** | 1.2 / 3.4 |
+| At the intake, for the tick (12 and 11 ms) | 6.6 / 23.4 | 5.2 / 14.7 |
+| The reservations | 6.4 / 14.5 | 3.7 / 10.2 |
+| The round, of which its CPU | 5.4 / 10.9, 1.3 | 3.5 / 6.0, 1.0 |
+| The parts | 8.4 / 18.5 | 5.4 / 16.2 |
+| The whole request, in the frontend | 47.4 / 77.6 | 24.3 / 42.6 |
+| The question that a fetch asks | 5.8 / 14.2 | 2.8 / 8.2 |
+| An answer that is due, held for its ends | 3.2 / 15.4 | 0.5 / 7.4 |
+| **From the write to its delivery** | **50.9 / 96.3** | **28.9 / 88.6** |
+
+The first run had a profiler and lost 0.6 cores to the host, which accounts for some of its slower commits. The second also has the quicker question below, and its p99 is a pause of 72 ms in the generator's collector.
+
+**The window was the cause that could be removed.** A frontend had eight requests at an intake, which answers them all at the end of a round. The next eight then left within a millisecond,
+and whatever came later waited a whole round at the frontend. Above 25 ms a producer's five requests in flight run out too, which adds as much again. Now each unanswered request adds 0.1 ms to the pause before the next, up to 32.
+
+**A wrong guess.** The simulation had put that window at 1 to 3 ms, since its CPU is free, and so it was left out at first.
+
+| Change | By itself | Verdict |
+| --- | --- | --- |
+| The window | See above | Kept |
+| Parts wait for no other senders at the proxy and the leader | Parts 4.5 / 10.5 and 5.1 / 13.6 against 5.4 / 16.2, but a tick of 12.5 to 13.5 against 11. The median wait was 29.6 against 28.9. | [Lost](../experiments/kafka-prompt-parts/README.md) |
+| A round every 6 ms, whatever the tick | Only 105 rounds a second were made, against 78. The median was 32.4, and the tick rose to 19. | Lost |
+| The same, with syncs that wait for no other leader | 30.7 / 50.7, with 1,010 syncs a second against 629 | Lost |
+| A round as soon as the last is planned, and three open | 45.6 / 74.8. Parts queued for 14 ms. | Lost |
+| A fetch's question waits only for committed entries | Nothing here: 2.8 to 3.2 against 2.9. With stalled syncs a fetch now gets its end, and before got none. | Kept |
+| Fields by hand, and no streams, for what comes with each batch | Not timed by itself. Reflection was about a tenth of a node's loop, and a quarter for a pinned topic. | Kept |
+
+### The profile
+
+Each node's loop is 72 to 81% busy, so every hop queues, and the tick cannot fall. The frontend's main loop is 46 to 55% busy. This is before the fields by hand.
+
+| Share of a node's loop, % | Hashed | Pinned |
+| --- | --- | --- |
+| Writing to sockets | 17 | 12 |
+| Reading messages, and their handlers | 14 | 13 |
+| Applying entries | 14 | 28, of which producers' offsets 17 |
+| Making rounds | 13 | 25 |
+| Counting ends for fetches | 11 | Under 3 |
+
+Each frontend asks 4,000 questions a second for only 8 consumers, and each question passes a node's loop up to five times.
+
+## Sixty teams
+
+```
+bench/kafka/run $K --braid-door both --kafka producer.linger.ms=5 --kafka consumer.fetch.max.wait.ms=10
+```
+
+On hashed tables, after 16 s of warm-up, the wait was 586 / 4,620, on 8.0 + 18.9 cores. The machine is full: no loop of a node got half a core, and a commit took 7.6 / 35. The clients take half as much again as against Kafka.
+The likely reasons are three headers on each record, which the checker needs, and LZ4; they were not timed apart. The frontends' threads spent 22% on compressing and 19% on encoding.
+The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsync. With 32 partitions, 0.6.1 once had 2,490 / 9,699.
+
+## A cold consumer
+
+[An independent record](independent-record.md) saw a new Java consumer wait 1.1 to 3.9 s on a new cluster. No timer or lost message is behind that. Both sides are cold, and opening takes many steps in a row.
+
+| On three shared cores | The client | The node |
+| --- | --- | --- |
+| Three idle nodes | 0.8 to 0.9 s of CPU until its first record | 0.2 to 0.3 s for the first requests, and 0.07 s later on. It loads 800 classes. |
+| The record's six nodes and all its clients, without faults | 1.2 s before it asks for offsets | 0.6 s for those, and 0.4 and 1.5 s for the first fetches |
+
+So on a starved machine most of it is Braid's. A partition that is behind had its offset claimed and found, its end found, its age searched for and its reader opened, one after the other.
+The end and the age only decide its turn for a place, so they are now skipped while one is free. With 10 ms on each hop of the simulation, the first records take 0.45 s instead of 0.65.
+
+[Kafka's classes in the archive](../experiments/kafka-classes/README.md) took the node's part on idle nodes from 0.23 to 0.32 s down to 0.15 to 0.22, which did not pay for a slower installation.
+
+## Earlier changes to the question
+
+These were timed with two clusters on one disk, which was a mistake. Together they took what reading adds from 0.8 / 6.7 to -1.2 / 2.0. They concern [the question that each fetch asks](bugs/busy-consumers-end-is-old.md).
 
 - Up to three questions to a shard overlap, a millisecond apart. Before, a fetch first waited for an earlier one's answer. This seems to give most of the gain, about 2 ms at the median.
 - An answer has the stamp of a partition's last change, and a live subscription that passes it settles the end. Before, that took a second round with a commit. **Its gain is not established.**
 - In a cluster of three nodes, which has no witnesses, an answer no longer goes to the node's loop and back. It was not timed alone.
 
-**I guessed that reading was the slow half. It adds 2 to 7 ms; writing is the rest.** An idempotent producer's batch for a hashed table takes three commits in a row: the reservation of its keys in each shard, the intake's round, and its parts.
-That was four times the library's time in the same set-up. Three intakes also make several times as many entries as the library's writers, and the tick grows with the entries (read, not measured). A pinned table, which is what a Kafka client creates, takes one commit, and the benchmark cannot write to one.
-
-The frontend's window of eight requests to an intake is a small part. With up to 64, a millisecond apart, 24 simulated producers had a p99 of 21.2 against 22.2 ms with syncs of up to 0.5 ms, and 24.3 against 26.8 with 1.5 ms. On real nodes it later proved to be the largest part.
-
-## Sixty teams
-
-| Written through | Build | Acknowledged, p50 / p99 | Wait, p50 / p99 | Cores, servers + clients | Generator late, p99 |
-| --- | --- | --- | --- | --- | --- |
-| Kafka | 0.6.1 | 729 / 1,499 | 2,490 / 9,699 | 7.9 + 19.2 | 242 |
-| Kafka | Now | 506 / 1,327 | 651 / 1,770 | 6.2 + 19.8 | 36 |
-| The library | Now, with LZ4 from 2 KiB | 22 / 39 | 43 / 114 | 7.4 + 15.2 | 9 |
-
-With a linger of 5 ms and fetches every 10 ms, the two settings alone take 15 of the 20 ms, and this machine is overloaded: 304 clients in one JVM take 20 of its 32 hardware threads, and even the generator is late. The manual's figures are with longer settings.
-
-The profile of those runs was lost to a wrong option. One of a frontend's main loop at 3,000 writes a second is flat: fetches take 43% to finish and 13% to begin, writes 11%, and no method has over 6% of its own.
-That one loop does every produce and every fetch of its node, so it is probably the limit here.
-
 ## What stands in the way
 
-1. Three commits for a hashed table. 27879dc0 took one while a single log had all changes, which gave default clients 10 / 20 ms.
-2. One loop for each frontend. Writes and fetches share no state but the connection, and could have a loop each.
-3. The generator. Run its consumers in several processes before judging sixty teams again.
-
-Apache Kafka was not run beside these: the machine for benchmarks had no second turn for it.
+1. **Three commits for a hashed table.** Committing the round beside its reservations needs a way to take a round back, which is what the reservations replaced.
+   A standing reservation of all keys would save one commit, but an intake's failover would then stop other writers. Neither was built.
+2. **The node's loop.** It checks and stores a producer's mark for nearly every record, and counts ends for every fetch. Both could go to other cores.
+3. **The question.** A follower that asks is itself a vote for its leader, which would save the round of confirmations on three nodes.
+4. **The generator,** for sixty teams. Its 304 clients share a JVM and the machine.
