@@ -58,7 +58,8 @@ final class KafkaTurnsTest extends Story {
         save(RECORDS, i -> "key" + i);
         pass(5);
         network.intercept((from, to, envelope, forward) -> forward.accept(
-                envelope, envelope.message() instanceof FindOffset find && find.goal() == Goal.STAMP_TIME ? 5_000_000 : 0));
+                envelope,
+                envelope.message() instanceof FindOffset find && find.goal() == Goal.STAMP_TIME ? 5_000_000 : 0));
         long[] offsets = new long[PARTITIONS];
 
         world.await(fetch(client("late"), changes.name(), offsets, 1 << 20));
