@@ -27,8 +27,14 @@ HTTP has the time in its bodies too, since an `EventSource` cannot see a header.
 
 ## What stays inexact
 
-A prefix feed, or a stream that has moved, can be told of changes of its partitions that it would not have had. The notes that make expiry exact for those
-cover only what is trimmed, and not what a start passes over. An exact answer would have to read up to an eighth of the history at each start.
+A prefix feed, or a stream that has moved, was told of all removed changes of its partitions. It now asks the notes that make expiry exact, and is not told if a cursor from the very start would resume.
+That leaves three cases, none of which skips anything.
+
+| Case | Why it stays |
+| --- | --- |
+| A start passes over changes that are not trimmed yet, for a hundredth of the retention or below a size limit's cut | The notes end at the trim. An exact answer would read up to an eighth of the history at each start. To write the note early, for a cut, would make it miss more moves. |
+| The last trim has passed a move, and also has later changes | A feed without prefixes is noted only up to its last move. |
+| A successor's inherited changes, once its predecessors are retired and old layouts dropped (seed 1510028) | It has only each partition's last change, so every stream gets that note's floor. A floor for each partition's earlier streams would be narrower. But `Pruner` drops the common floor while predecessors answer, and could not drop those, so the usual case would get worse. Neither was built. |
 
 ## The check
 

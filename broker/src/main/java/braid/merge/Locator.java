@@ -1,5 +1,7 @@
 package braid.merge;
 
+import braid.shard.ShardProtocol.Stretch;
+import braid.shard.ShardProtocol.FindUnchanged;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -207,9 +209,25 @@ public final class Locator {
                                 .add(set));
             }
         }
-        return highest(
-                shards,
-                shard -> new FindTrim(shard, PartitionSet.union(byShard.getOrDefault(shard, List.of())), earliestAt));
+        return Futures.all(shards.stream()
+                        .mapToObj(shard -> context.leaders()
+                                .call(new FindTrim(shard, PartitionSet.union(byShard.getOrDefault(shard, List.of())), earliestAt))
+                                .thenCompose(last -> unlessOfOthers(last.stamp(), shard, feed, views)))
+                        .toList())
+                .thenApply(stamps -> stamps.stream().reduce(Stamps.NONE, Math::max));
+    }
+
+    /** The removed changes of a view's partitions may all have other keys, or be of another layout. The notes that spare a cursor show that. */
+    private CompletableFuture<Long> unlessOfOthers(long trimmed, int shard, Feed feed, List<View> views) {
+        if (trimmed == Stamps.NONE || (feed.prefixes().isEmpty() && feed.layouts().size() == 1)) {
+            return completedFuture(trimmed);
+        }
+        List<Stretch> stretches = views.stream()
+                .map(view -> new Stretch(view, feed.layoutAt(trimmed).version(), trimmed))
+                .toList();
+        return context.leaders()
+                .call(new FindUnchanged(shard, stretches, context.catalog().recoveries().size()))
+                .thenApply(unchanged -> unchanged.stamp() >= trimmed ? Stamps.NONE : trimmed);
     }
 
     /** A stream may have lost changes in partitions that it gave away before the oldest layout that is kept. */

@@ -204,6 +204,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(382)
     public record FindTrim(int shard, PartitionSet partitions, long earliestAt) implements ToShard<Stamped> {}
 
+    /** Asks up to which stamp the shard's notes show that none of some stretches' views has had a change in it. */
+    @Tag(1893)
+    public record FindUnchanged(int shard, List<Stretch> stretches, int recoveries) implements ToShard<Stamped> {}
+
     /** Sees to it that the shard has closed more than a stamp, which must come from a shard, and tells its epoch. */
     @Tag(75)
     public record ClosePast(int shard, long stamp) implements ToShard<Epoch> {}

@@ -1,5 +1,7 @@
 package braid.shard.subscription;
 
+import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.FindUnchanged;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
@@ -50,6 +52,10 @@ public final class TrimNotes {
         this.context = context;
         DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
         shards.serve(NoteEmptied.class, this::noteEmptied);
+        shards.serve(FindUnchanged.class, (shard, request) -> completedFuture(new Stamped(request.stretches().stream()
+                .mapToLong(stretch -> TrimNote.nothingThrough(shard, stretch, request.recoveries(), Position.START))
+                .min()
+                .orElse(Stamps.NONE))));
     }
 
     /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */

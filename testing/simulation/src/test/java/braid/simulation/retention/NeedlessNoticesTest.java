@@ -1,5 +1,6 @@
 package braid.simulation.retention;
 
+import org.junit.jupiter.api.Test;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +18,7 @@ import java.util.List;
 class NeedlessNoticesTest extends Story {
     private static final Duration RETENTION = Duration.ofSeconds(5);
 
-    @ExpectedToFail
+    @Test
     void aPrefixFeedsReaderIsNotToldOfOtherKeys() {
         start(new Plan(3, 1, keeping(RETENTION), SMALL), 1, 1);
         cluster.createTable("stock", 1, "/");
@@ -25,7 +26,38 @@ class NeedlessNoticesTest extends Story {
         world.await(cluster.operator.writer().put("stock", "wh2/nails", "value"));
         pass(20);
 
-        assertThat(isTold(ReadOptions.feed("first"))).as(SYMPTOM).isFalse();
+        assertThat(isTold(ReadOptions.feed("first"))).isFalse();
+
+        world.await(cluster.operator.writer().put("stock", "wh1/nails", "value"));
+        world.await(cluster.operator.writer().put("stock", "wh2/nails", "value"));
+        pass(20);
+        assertThat(isTold(ReadOptions.feed("first"))).isTrue();
+    }
+
+    @Test
+    void aStreamsReaderIsNotToldOfWhatItsPartitionHadBeforeItCame() {
+        start(new Plan(3, 1, keeping(RETENTION), SMALL), 4, 2);
+        save(keyOfStream(0));
+        world.await(move(keyOfStream(0), 1));
+        world.await(cluster.operator.writer().put(cluster.createTable("other", 1, "").name(), "key", "value"));
+        pass(20);
+
+        assertThat(isTold(ReadOptions.feed("changes").streams(1))).isFalse();
+        assertThat(isTold(ReadOptions.feed("changes").streams(0))).isTrue();
+    }
+
+    @ExpectedToFail
+    void aPrefixFeedsReaderIsNotToldOfOtherKeysThatAreAboutToBeTrimmed() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(400)), SMALL), 1, 1);
+        cluster.createTable("stock", 1, "/");
+        cluster.createFeed("first", List.of("stock"), List.of("wh1/"), 1);
+        world.await(cluster.operator.writer().put("stock", "wh2/nails", "value"));
+        pass(440);
+
+        for (int second = 0; second < 30; second++) {
+            assertThat(isTold(ReadOptions.feed("first"))).as(SYMPTOM).isFalse();
+            pass(1);
+        }
     }
 
     @ExpectedToFail
