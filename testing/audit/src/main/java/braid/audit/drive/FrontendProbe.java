@@ -147,15 +147,20 @@ record FrontendProbe(LocalCluster cluster, int node, Frontend frontend) {
     }
 
     private String readHttp(Mark mark, AuditLogin login) throws IOException, InterruptedException {
-        String path = "/v1/feeds/%s/changes?until_now=true&from=%s".formatted(mark.table, mark.cursor)
-                + (mark.stream == Event.UNKNOWN ? "" : "&stream=" + mark.stream);
-        JsonNode answer = send(login.request(cluster.httpAddress(node), path), login);
         List<String> changes = new ArrayList<>();
-        for (JsonNode change : answer.path("changes")) {
-            changes.add(
-                    describe(change.path("key").asText(), change.path("value").textValue()));
+        for (String from = mark.cursor; ; ) {
+            String path = "/v1/feeds/%s/changes?until_now=true&from=%s".formatted(mark.table, from)
+                    + (mark.stream == Event.UNKNOWN ? "" : "&stream=" + mark.stream);
+            JsonNode answer = send(login.request(cluster.httpAddress(node), path), login);
+            for (JsonNode change : answer.path("changes")) {
+                changes.add(
+                        describe(change.path("key").asText(), change.path("value").textValue()));
+            }
+            if (answer.path("finished").asBoolean() || answer.path("changes").isEmpty()) {
+                return answer.at("/error/code").asText(changes.toString());
+            }
+            from = answer.required("cursor").asText();
         }
-        return answer.at("/error/code").asText(changes.toString());
     }
 
     private String readKafka(Mark mark, AuditLogin login) {
