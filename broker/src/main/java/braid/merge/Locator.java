@@ -1,7 +1,5 @@
 package braid.merge;
 
-import braid.shard.ShardProtocol.Stretch;
-import braid.shard.ShardProtocol.FindUnchanged;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -29,9 +27,11 @@ import braid.shard.Fences;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.FindTrim;
+import braid.shard.ShardProtocol.FindUnchanged;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.Stretch;
 import braid.shard.move.MoveProtocol.CloseLog;
 import braid.shard.time.ShardDates;
 import java.time.Instant;
@@ -211,7 +211,8 @@ public final class Locator {
         }
         return Futures.all(shards.stream()
                         .mapToObj(shard -> context.leaders()
-                                .call(new FindTrim(shard, PartitionSet.union(byShard.getOrDefault(shard, List.of())), earliestAt))
+                                .call(new FindTrim(
+                                        shard, PartitionSet.union(byShard.getOrDefault(shard, List.of())), earliestAt))
                                 .thenCompose(last -> unlessOfOthers(last.stamp(), shard, feed, views)))
                         .toList())
                 .thenApply(stamps -> stamps.stream().reduce(Stamps.NONE, Math::max));
@@ -219,14 +220,16 @@ public final class Locator {
 
     /** The removed changes of a view's partitions may all have other keys, or be of another layout. The notes that spare a cursor show that. */
     private CompletableFuture<Long> unlessOfOthers(long trimmed, int shard, Feed feed, List<View> views) {
-        if (trimmed == Stamps.NONE || (feed.prefixes().isEmpty() && feed.layouts().size() == 1)) {
+        if (trimmed == Stamps.NONE
+                || (feed.prefixes().isEmpty() && feed.layouts().size() == 1)) {
             return completedFuture(trimmed);
         }
         List<Stretch> stretches = views.stream()
                 .map(view -> new Stretch(view, feed.layoutAt(trimmed).version(), trimmed))
                 .toList();
         return context.leaders()
-                .call(new FindUnchanged(shard, stretches, context.catalog().recoveries().size()))
+                .call(new FindUnchanged(
+                        shard, stretches, context.catalog().recoveries().size()))
                 .thenApply(unchanged -> unchanged.stamp() >= trimmed ? Stamps.NONE : trimmed);
     }
 

@@ -1,7 +1,5 @@
 package braid.shard.subscription;
 
-import braid.shard.ShardProtocol.Stamped;
-import braid.shard.ShardProtocol.FindUnchanged;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
@@ -17,9 +15,11 @@ import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.DropSweeper;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.FindUnchanged;
 import braid.shard.ShardProtocol.LastChange;
 import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
+import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,10 +52,13 @@ public final class TrimNotes {
         this.context = context;
         DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
         shards.serve(NoteEmptied.class, this::noteEmptied);
-        shards.serve(FindUnchanged.class, (shard, request) -> completedFuture(new Stamped(request.stretches().stream()
-                .mapToLong(stretch -> TrimNote.nothingThrough(shard, stretch, request.recoveries(), Position.START))
-                .min()
-                .orElse(Stamps.NONE))));
+        shards.serve(
+                FindUnchanged.class,
+                (shard, request) -> completedFuture(new Stamped(request.stretches().stream()
+                        .mapToLong(stretch ->
+                                TrimNote.nothingThrough(shard, stretch, request.recoveries(), Position.START))
+                        .min()
+                        .orElse(Stamps.NONE))));
     }
 
     /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */

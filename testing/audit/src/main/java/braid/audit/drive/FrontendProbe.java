@@ -153,8 +153,8 @@ record FrontendProbe(LocalCluster cluster, int node, Frontend frontend) {
                     + (mark.stream == Event.UNKNOWN ? "" : "&stream=" + mark.stream);
             JsonNode answer = send(login.request(cluster.httpAddress(node), path), login);
             for (JsonNode change : answer.path("changes")) {
-                changes.add(
-                        describe(change.path("key").asText(), change.path("value").textValue()));
+                changes.add(describe(
+                        change.path("key").asText(), change.path("value").textValue()));
             }
             if (answer.path("finished").asBoolean() || answer.path("changes").isEmpty()) {
                 return answer.at("/error/code").asText(changes.toString());

@@ -1,6 +1,5 @@
 package braid.audit.drive;
 
-import braid.model.Earliest;
 import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Probed;
@@ -10,6 +9,7 @@ import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.local.LocalCluster;
+import braid.model.Earliest;
 import braid.model.Stamps;
 import java.io.IOException;
 import java.time.Duration;
@@ -114,7 +114,8 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                 probe + " " + when,
                 kept.size() + " kept keys and 0 removed ones",
                 outcome.startsWith("[")
-                        ? count + " kept keys and " + removed.stream().filter(got::contains).count() + " removed ones"
+                        ? count + " kept keys and "
+                                + removed.stream().filter(got::contains).count() + " removed ones"
                         : outcome);
     }
 

@@ -1,6 +1,5 @@
 package braid.simulation.retention;
 
-import org.junit.jupiter.api.Test;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import braid.simulation.Simulation;
 import braid.simulation.Story;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A reader from the earliest is told that changes were removed, though none of them was its own. */
 class NeedlessNoticesTest extends Story {
@@ -39,7 +39,9 @@ class NeedlessNoticesTest extends Story {
         start(new Plan(3, 1, keeping(RETENTION), SMALL), 4, 2);
         save(keyOfStream(0));
         world.await(move(keyOfStream(0), 1));
-        world.await(cluster.operator.writer().put(cluster.createTable("other", 1, "").name(), "key", "value"));
+        world.await(cluster.operator
+                .writer()
+                .put(cluster.createTable("other", 1, "").name(), "key", "value"));
         pass(20);
 
         assertThat(isTold(ReadOptions.feed("changes").streams(1))).isFalse();
