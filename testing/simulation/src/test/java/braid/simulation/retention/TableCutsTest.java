@@ -121,7 +121,7 @@ class TableCutsTest extends Story {
 
     @Test
     void aShardThatWasAwayKeepsWhatItSavesAfterTheCutThoughItsClockIsBehind() {
-        startUnderALimit(9);
+        start(new Plan(9, 3, new Policy(Duration.ofMinutes(8), LIMIT, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         List<SimNode> away = cluster.replicasOf(2);
         save(keyIn(2));
         away.forEach(node -> node.host.kill());
@@ -130,6 +130,7 @@ class TableCutsTest extends Story {
         others.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
         pass(3);
         floodUntilTrimmed();
+        pass(45); // The others stop waiting for it to close the ends of their files.
         others.forEach(node -> node.setClockOffset(Duration.ZERO));
         away.forEach(SimNode::restart);
         awaitHealth();
