@@ -1,5 +1,6 @@
 package braid.simulation.retention;
 
+import braid.simulation.SimReader;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,8 +175,11 @@ class TableCutsTest extends Story {
         Write cut = save(keyIn(QUIET));
         floodUntilTrimmed();
         Write kept = save(keyIn(QUIET));
+        assertThat(historyOf(2).durable().through()).isLessThan(cut.position().stamp());
+        SimReader reader = reader().untilNow().open();
 
-        assertThat(readToEnd(reader()).changes.stream()
+        assertThat(await(reader::isClosed)).isLessThan(Duration.ofSeconds(1));
+        assertThat(reader.changes.stream()
                         .filter(write ->
                                 write.position().partition() == cut.position().partition()))
                 .containsExactly(kept);
