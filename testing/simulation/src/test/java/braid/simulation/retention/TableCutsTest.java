@@ -132,7 +132,6 @@ class TableCutsTest extends Story {
         pass(3);
         floodUntilTrimmed();
         pass(45); // The others stop waiting for it to close the ends of their files.
-        others.forEach(node -> node.setClockOffset(Duration.ZERO));
         away.forEach(SimNode::restart);
         awaitHealth();
         pass(3);
@@ -168,7 +167,7 @@ class TableCutsTest extends Story {
     @Test
     void aReaderFromTheEarliestPassesACutAmongASuccessorsUnsealedChanges() {
         Policy policy = new Policy(Policy.DEFAULT.retention(), LIMIT, Policy.DEFAULT.replaceAfter());
-        start(new Plan(3, 2, policy, SMALL.withMoves(new Moves(true, 5_000_000))), 20, 1);
+        start(new Plan(6, 2, policy, SMALL.withMoves(new Moves(true, 5_000_000))), 20, 1);
         save(keyIn(QUIET));
         world.await(cluster.operator.admin().moveShards(List.of(QUIET), 1, List.of()));
         await(() -> RangeMoves.areDone(cluster));
