@@ -83,6 +83,9 @@ A recovery voids the cuts, since it may bring changes back. Leaders then find th
 A Kafka consumer gains only the room that the quiet shards' old files had taken. For the rest, the other readers now begin where it does.
 Its default start is still refused while size has taken young records, since Kafka has no notice. What a shard saved while it was cut off, with a clock that is behind, goes with the cut.
 
+Taking out the cut, the exception for pinned tables, the rule for a shard without a leader, or the survey in memory fails `TableCutsTest`. Taking out the closing does not: something else closes the shard in that scenario, so that rule rests on reasoning.
+75 random runs with a size limit forced on passed (from seed 91000000), and then 60 with either kind of trim (from 91001000). The audit's probe of a size limit demanded the old rule, and now demands one beginning from all three frontends.
+
 **Nothing of `stranded` could be deleted.** Kept changes still lie among removed ones for the seconds until a cut is on record, after [a long outage](closed-ends.md), and in a feed of several tables.
 `UnevenTrimsTest` and one case of `TrimmedStartsTest` keep their assertions, and now keep the cuts from the catalog. `KeptJournalTest`'s quiet shard now has a table of its own. The expected failure demanded that Kafka get the quiet shard's changes. `TableCutsTest` demands that it get what the library gets.
 
