@@ -1,5 +1,6 @@
 package braid.bench.cluster;
 
+import java.util.Set;
 import braid.bench.load.Keys;
 import braid.bench.system.Assignment;
 import braid.bench.system.BenchWrite;
@@ -71,6 +72,7 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private final Set<Integer> removed = ConcurrentHashMap.newKeySet();
     private volatile boolean hasRemovedNodes;
     private HttpReader.@Nullable Form httpForm;
     private List<Address> httpServers = List.of();
@@ -235,10 +237,18 @@ public final class BraidTarget implements Target {
     @Override
     public void removeNodes(List<Integer> nodes) {
         hasRemovedNodes = true;
-        client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
-        for (int node : nodes) {
-            client.await(admin.remove(node));
-            owned().apply(WorkloadEvent.Step.KILL, node);
+        // The control client may know only nodes that are about to go.
+        BraidClient informed = connect(loops.control());
+        try {
+            List<Integer> left = nodes.stream().filter(node -> !removed.contains(node)).toList();
+            informed.await(Futures.all(left.stream().map(informed.admin()::drain).toList()));
+            for (int node : left) {
+                informed.await(informed.admin().remove(node));
+                removed.add(node);
+                owned().apply(WorkloadEvent.Step.KILL, node);
+            }
+        } finally {
+            informed.abort();
         }
     }
 
