@@ -1,5 +1,9 @@
 package braid.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import braid.replication.ReplicaStatus;
@@ -20,6 +24,11 @@ public final class DiskReturner {
     private final SimCluster cluster;
     private final Consumer<String> log;
     private final Map<SimNode, SimDisk.Image> disks = new HashMap<>();
+
+    /** Copies that may have hidden damage, and also shards that began after the sound one. They are tried if that has not helped. */
+    private final Map<SimNode, Deque<SimDisk.Image>> laterDisks = new HashMap<>();
+
+    private final Set<SimNode> returned = new HashSet<>();
 
     public DiskReturner(SimCluster cluster, Consumer<String> log) {
         this.cluster = cluster;
@@ -43,6 +52,9 @@ public final class DiskReturner {
 
     /** Is called before a node's disk is emptied, damaged or rolled back, which can take a replica away too. */
     public void keepDiskOf(SimNode node) {
+        if (cluster.plan.hasMoves() && hasAllItsLogs(node)) {
+            laterDisks.computeIfAbsent(node, first -> new ArrayDeque<>()).push(node.host.disk().copy());
+        }
         if (disks.putIfAbsent(node, node.host.disk().copy()) == null) {
             watch(node, false);
         }
@@ -54,8 +66,12 @@ public final class DiskReturner {
             log.accept("a torn write is in doubt beside the lost disk of %s, so that disk is put back"
                     .formatted(node.name()));
             node.host.crash();
-            node.host.disk().restore(requireNonNull(disks.get(node)));
+            Deque<SimDisk.Image> later = laterDisks.getOrDefault(node, new ArrayDeque<>());
+            node.host.disk().restore(returned.add(node) || later.isEmpty() ? requireNonNull(disks.get(node)) : later.pop());
             node.restart();
+        }
+        if (cluster.isHealthy()) {
+            returned.remove(node);
         }
         cluster.world.schedule(LOOKS_APART_MICROS, () -> watch(node, waits && !waitedBefore));
     }
