@@ -1,5 +1,6 @@
 package braid.erasure;
 
+import java.util.Set;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in a {@link Cleanup}. It purges the journal once its replicas have their checkpoints, and looks at what is left. */
 final class NodeCleaner {
-    /** A purge that was begun with these replicas. One that comes or goes afterwards may have written what it must remove. */
+    /** A purge that was begun with these replicas. One that comes afterwards, or goes before it is done, may have written what it must remove. */
     private record Purge(long cleanup, List<Shard> replicas, long id, BooleanSupplier isDone) {}
 
     private final NodeContext context;
@@ -43,7 +44,9 @@ final class NodeCleaner {
         shards.observe(new Shards.Observer() {
             @Override
             public void onRemoved(Shard shard) {
-                purge = null;
+                if (purge != null && !(isPurged && purge.replicas.contains(shard))) {
+                    purge = null;
+                }
             }
         });
     }
@@ -59,7 +62,7 @@ final class NodeCleaner {
             purge = null;
             return CompletableFuture.completedFuture(new NodeCleanness(obstacle, 0));
         }
-        if (purge == null || purge.cleanup != request.cleanup() || !purge.replicas.equals(replicas)) {
+        if (purge == null || purge.cleanup != request.cleanup() || !Set.copyOf(purge.replicas).containsAll(replicas)) {
             purge = new Purge(
                     request.cleanup(),
                     replicas,
@@ -74,7 +77,7 @@ final class NodeCleaner {
             request.tables().forEach(table -> buffers.drop(table, through));
         }
         long spell = purge.id
-                + replicas.stream()
+                + purge.replicas.stream()
                         .mapToLong(shard -> shard.logs().history().eraser().copiedParts())
                         .sum();
         List<CompletableFuture<String>> obstacles = new ArrayList<>();

@@ -224,6 +224,23 @@ class ErasedKeysTest extends Story {
     }
 
     @Test
+    void anErasureDoesNotWaitForALongLineOfShardsToBeRetired() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(3)), SMALL.withMoves(new Moves(true, 20_000_000))), 20, 1);
+        world.await(admin().createTable(TABLE, 4));
+        for (int move = 0; move < 30; move++) {
+            world.await(admin().moveShards(shardMap().now().shards(), 1, List.of()));
+        }
+        put("ada", SECRET);
+        await(() -> shardMap().range(0) == null);
+
+        erase();
+        awaitErased();
+
+        assertThat(shardMap().ranges()).as("the shards that are yet to be retired").hasSizeGreaterThan(10);
+        assertThat(filesWith(SECRET)).isEmpty();
+    }
+
+    @Test
     void aPlanIsRefusedOnceItsShardHasEnded() {
         startWith(5, SMALL.withMoves(Moves.ON));
         put("ada", SECRET);
@@ -357,9 +374,13 @@ class ErasedKeysTest extends Story {
         node.restart();
     }
 
+    private ShardMap shardMap() {
+        return leaderOf(Catalog.SHARD).node().context().catalog().shardMap();
+    }
+
     private void moveAda(List<Integer> nodes) {
         Table table = people.tables().get(0);
-        ShardMap map = leaderOf(Catalog.SHARD).node().context().catalog().shardMap();
+        ShardMap map = shardMap();
         ShardRange range = map.range(map.now().shardAt(table.slotOf(table.partitionOf(ADA))));
         RangeMoves.start(cluster, List.of(range.shard()), List.of(new Successor(range.from(), range.to(), nodes)));
         await(() -> RangeMoves.areDone(cluster));
