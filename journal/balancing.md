@@ -56,6 +56,22 @@ The second workload now adds six nodes at a time.
 **Neither workload, nor the burst, was timed again after those changes**, since the quiet machine was taken. So the goal of 100 ms is not shown. On three cores of a busy machine, `grow-and-drain` at 1,500 writes a second
 (b863cd54) delivered everything. Its two moves cost 184 and 111 ms, of which their own steps took 85 and 49.
 
+## The two workloads and the burst, afterwards
+
+These are from 56fc40f5, on a quiet machine of 32 cores. There was time for only these runs.
+
+| Run | Result |
+| --- | --- |
+| The tenfold burst, moves on, twice | p99 55.6 and 54.3 ms, longest 104 and 94. The one shard did not split. |
+| The same with moves off, once | p99 66.6 ms, longest 104 |
+| `grow-and-shrink`, once | **Missed.** The steps of the 15 moves took 31 to 111 ms. But the p99 was 1,851 ms and the longest wait 4.3 s. Each long wait began in the second in which six more processes started on the same machine, and the moves came about ten seconds later, with waits of up to about 290 ms. The host withheld 178 core-seconds. What the starts starve was not traced. |
+| Its shares | Disk growth was 0.7 to 1.3 of the mean in 17 of 20 spans. CPU by node was 0.2 to 2.75. |
+| Its end | **The removal of 36 nodes never finished**, and the run failed. Its last error was a refused connection. By reading, the benchmark's own client knew only nodes that it had removed, and a retry drained those again. It now takes a new client. Only a run of 3, 9, 6 and 3 nodes has passed since, with a team that went back to its first cursors. |
+
+On 48 separate servers of two cores, an independent run found the leaders' machines full and their followers two thirds idle, yet only 3 of 16 sets split. The process used half of the machine, and the kernel much of the rest.
+A set now also splits if its leader's machine is 85% busy while its followers' are under half. `BalancePolicyTest` holds the rule, and its gain was not measured.
+That run also showed that sets get equal writes on machines that differ twofold, and that nothing sheds load from a full set.
+
 ## What the random runs found
 
 Seed 58000007 never ended. An ended shard that had passed its latest values on asked all successors of its move whether a snapshot was complete, and each of those did the same. So the questions doubled with every split and merge:

@@ -64,3 +64,21 @@ Nodes with shards in several branches followed the head of their last shard, so 
 ## The audit
 
 `--moves` lets the shards follow the load, and also splits and merges them at random. In the scenarios of a forced recovery the orders come before the loss.
+
+One run of eight scenarios on f281378d, at a load of 120 to 160, showed no wrong answer. Six passed. `heavy`, `broad`, `absent`, `slow`, `probes` and `upgrade` were not run, and nothing was run again after the fixes.
+
+| Scenario | Failure | Now |
+| --- | --- | --- |
+| `faults`, `cuts` | The new driver took the refusal to move a shard that had just ended for an error. | It is expected. |
+| `faults` | A table's creation timed out after 3 s while it waited for a split. By reading, an order that came meanwhile would have held that split up for five minutes. | A waiting table overrules an order (`BalancingTest`). A creation can still wait for a split. |
+| `cuts` | Deliveries in a healthy stretch took 1.5 s. | Not traced. |
+
+## The default mix
+
+These ran on ff87bab8, from 89200000.
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 89200179, 89200572 | Each retired shard began an erasure's purge anew, and a line of them takes minutes. | A replica that goes after the purge is done does not (`ErasedKeysTest`*). |
+| 89200789 | A needless notice of removed changes, without moves. Two streams' horizons had the same end of a stamp, which looks like the floor of a trim's note. | Open. It has the symptom of `NeedlessNoticesTest`, and the check still fails on such a seed. |
+| 89201432 | A torn write beside a damaged disk, which is a listed limit. The rig put back a copy of that disk from before the shard began. | It then tries later copies. |
