@@ -1,6 +1,5 @@
 package braid.erasure;
 
-import java.util.Set;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,9 @@ final class NodeCleaner {
             purge = null;
             return CompletableFuture.completedFuture(new NodeCleanness(obstacle, 0));
         }
-        if (purge == null || purge.cleanup != request.cleanup() || !Set.copyOf(purge.replicas).containsAll(replicas)) {
+        if (purge == null
+                || purge.cleanup != request.cleanup()
+                || !Set.copyOf(purge.replicas).containsAll(replicas)) {
             purge = new Purge(
                     request.cleanup(),
                     replicas,

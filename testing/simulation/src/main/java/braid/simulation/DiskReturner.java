@@ -1,16 +1,16 @@
 package braid.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import braid.replication.ReplicaStatus;
 import braid.testing.SimDisk;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -53,7 +53,9 @@ public final class DiskReturner {
     /** Is called before a node's disk is emptied, damaged or rolled back, which can take a replica away too. */
     public void keepDiskOf(SimNode node) {
         if (cluster.plan.hasMoves() && hasAllItsLogs(node)) {
-            laterDisks.computeIfAbsent(node, first -> new ArrayDeque<>()).push(node.host.disk().copy());
+            laterDisks
+                    .computeIfAbsent(node, first -> new ArrayDeque<>())
+                    .push(node.host.disk().copy());
         }
         if (disks.putIfAbsent(node, node.host.disk().copy()) == null) {
             watch(node, false);
@@ -67,7 +69,9 @@ public final class DiskReturner {
                     .formatted(node.name()));
             node.host.crash();
             Deque<SimDisk.Image> later = laterDisks.getOrDefault(node, new ArrayDeque<>());
-            node.host.disk().restore(returned.add(node) || later.isEmpty() ? requireNonNull(disks.get(node)) : later.pop());
+            node.host
+                    .disk()
+                    .restore(returned.add(node) || later.isEmpty() ? requireNonNull(disks.get(node)) : later.pop());
             node.restart();
         }
         if (cluster.isHealthy()) {

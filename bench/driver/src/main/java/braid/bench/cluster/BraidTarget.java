@@ -1,6 +1,5 @@
 package braid.bench.cluster;
 
-import java.util.Set;
 import braid.bench.load.Keys;
 import braid.bench.system.Assignment;
 import braid.bench.system.BenchWrite;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -240,8 +240,10 @@ public final class BraidTarget implements Target {
         // The control client may know only nodes that are about to go.
         BraidClient informed = connect(loops.control());
         try {
-            List<Integer> left = nodes.stream().filter(node -> !removed.contains(node)).toList();
-            informed.await(Futures.all(left.stream().map(informed.admin()::drain).toList()));
+            List<Integer> left =
+                    nodes.stream().filter(node -> !removed.contains(node)).toList();
+            informed.await(
+                    Futures.all(left.stream().map(informed.admin()::drain).toList()));
             for (int node : left) {
                 informed.await(informed.admin().remove(node));
                 removed.add(node);

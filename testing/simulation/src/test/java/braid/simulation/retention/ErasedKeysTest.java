@@ -236,7 +236,9 @@ class ErasedKeysTest extends Story {
         erase();
         awaitErased();
 
-        assertThat(shardMap().ranges()).as("the shards that are yet to be retired").hasSizeGreaterThan(10);
+        assertThat(shardMap().ranges())
+                .as("the shards that are yet to be retired")
+                .hasSizeGreaterThan(10);
         assertThat(filesWith(SECRET)).isEmpty();
     }
 
