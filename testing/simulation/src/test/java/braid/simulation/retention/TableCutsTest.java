@@ -1,6 +1,5 @@
 package braid.simulation.retention;
 
-import braid.simulation.SimReader;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimKafkaConsumer;
 import braid.simulation.SimNode;
+import braid.simulation.SimReader;
 import braid.simulation.Story;
 import braid.simulation.check.Write;
 import java.time.Duration;
