@@ -24,6 +24,14 @@ public final class ErasedKeyNotes {
                 stamp);
     }
 
+    /** Returns the same after an entry has changed a note. Only a removal has them all read again. */
+    static ErasedKeys after(ErasedKeys before, List<Registers.Register> changed, Registers registers) {
+        Registers.Register first = changed.get(0);
+        return changed.size() == 1 && first.value() != null
+                ? before.with(new ErasedKeys.Noted(decode(first), first.stamp()))
+                : in(registers, first.stamp());
+    }
+
     /** Logs an erasure, unless one that reaches as far is there, and returns the stamp of the entry that has it. */
     public static CompletableFuture<Long> note(Shard shard, ErasedKey key) {
         Registers.Register present = shard.registers().get(keyOf(key));

@@ -646,7 +646,7 @@ public final class Shard implements StateMachine {
         span.onRegisters(changed);
         for (Registers.Register register : changed) {
             if (register.key().startsWith(ErasedKeyNotes.PREFIX)) {
-                followErasures();
+                logs.history().eraser().follow(ErasedKeyNotes.after(erased(), changed, registers));
                 break;
             }
         }

@@ -3,34 +3,58 @@ package braid.model;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's erasures at one moment, and what they make of changes. It never changes, so any thread may use it. */
 public final class ErasedKeys {
+    private static final Comparator<Noted> BY_NAME = Comparator.<Noted>comparingInt(noted -> noted.key.table())
+            .thenComparingLong(noted -> noted.key.digest().high())
+            .thenComparingLong(noted -> noted.key.digest().low());
+
     public static final ErasedKeys NONE = new ErasedKeys(List.of(), Stamps.NONE);
 
     /** An erasure, and the stamp of the entry that logged it. */
     public record Noted(ErasedKey key, long stamp) {}
 
-    private record Name(int table, KeyDigest digest) {}
-
     private final List<Noted> all;
     private final long asOf;
-    private final Map<Name, Long> throughByName = new HashMap<>();
     private final PartitionSet partitions;
     private final long through;
 
     public ErasedKeys(List<Noted> all, long asOf) {
-        this.all = all;
+        this(
+                all.stream().sorted(BY_NAME).toList(),
+                asOf,
+                PartitionSet.union(all.stream().map(noted -> noted.key.partitions()).toList()),
+                all.stream().mapToLong(noted -> noted.key.through()).reduce(Stamps.NONE, Math::max));
+    }
+
+    private ErasedKeys(List<Noted> sorted, long asOf, PartitionSet partitions, long through) {
+        this.all = sorted;
         this.asOf = asOf;
-        all.forEach(noted -> throughByName.put(new Name(noted.key.table(), noted.key.digest()), noted.key.through()));
-        this.partitions = PartitionSet.union(
-                all.stream().map(noted -> noted.key.partitions()).toList());
-        this.through = all.stream().mapToLong(noted -> noted.key.through()).reduce(Stamps.NONE, Math::max);
+        this.partitions = partitions;
+        this.through = through;
+    }
+
+    /** Adds the log's next erasure, in place of any earlier one of its key. That costs far less than making all anew. */
+    public ErasedKeys with(Noted next) {
+        List<Noted> more = new ArrayList<>(all);
+        int at = Collections.binarySearch(more, next, BY_NAME);
+        if (at >= 0) {
+            more.set(at, next);
+        } else {
+            more.add(-at - 1, next);
+        }
+        return new ErasedKeys(
+                Collections.unmodifiableList(more),
+                next.stamp,
+                PartitionSet.union(List.of(partitions, next.key.partitions())),
+                Math.max(through, next.key.through()));
     }
 
     public List<Noted> all() {
@@ -61,7 +85,8 @@ public final class ErasedKeys {
     }
 
     public ErasedKeys notedAfter(long stamp) {
-        return new ErasedKeys(all.stream().filter(noted -> noted.stamp > stamp).toList(), asOf);
+        List<Noted> later = all.stream().filter(noted -> noted.stamp > stamp).toList();
+        return later.size() == all.size() ? this : new ErasedKeys(later, asOf);
     }
 
     public boolean mayCover(long partition, long stamp) {
@@ -73,8 +98,9 @@ public final class ErasedKeys {
     }
 
     public boolean covers(long partition, long stamp, Bytes key) {
-        Long erasedThrough = throughByName.get(new Name(PartitionIds.table(partition), KeyDigest.of(key)));
-        return erasedThrough != null && stamp <= erasedThrough;
+        ErasedKey name = new ErasedKey(PartitionIds.table(partition), ErasedKey.ANY_PARTITION, KeyDigest.of(key), stamp);
+        int at = Collections.binarySearch(all, new Noted(name, stamp), BY_NAME);
+        return at >= 0 && stamp <= all.get(at).key.through();
     }
 
     /** Returns a run's changes as the erasures leave them, or null if that is as they are. */
