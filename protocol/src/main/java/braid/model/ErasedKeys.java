@@ -30,7 +30,8 @@ public final class ErasedKeys {
         this(
                 all.stream().sorted(BY_NAME).toList(),
                 asOf,
-                PartitionSet.union(all.stream().map(noted -> noted.key.partitions()).toList()),
+                PartitionSet.union(
+                        all.stream().map(noted -> noted.key.partitions()).toList()),
                 all.stream().mapToLong(noted -> noted.key.through()).reduce(Stamps.NONE, Math::max));
     }
 
@@ -98,7 +99,8 @@ public final class ErasedKeys {
     }
 
     public boolean covers(long partition, long stamp, Bytes key) {
-        ErasedKey name = new ErasedKey(PartitionIds.table(partition), ErasedKey.ANY_PARTITION, KeyDigest.of(key), stamp);
+        ErasedKey name =
+                new ErasedKey(PartitionIds.table(partition), ErasedKey.ANY_PARTITION, KeyDigest.of(key), stamp);
         int at = Collections.binarySearch(all, new Noted(name, stamp), BY_NAME);
         return at >= 0 && stamp <= all.get(at).key.through();
     }

@@ -28,7 +28,9 @@ class ErasedKeysListTest {
             lastOfKey.put(List.of(table, key), noted);
             added = added.with(noted);
 
-            assertThat(added).usingRecursiveComparison().isEqualTo(new ErasedKeys(List.copyOf(lastOfKey.values()), stamp));
+            assertThat(added)
+                    .usingRecursiveComparison()
+                    .isEqualTo(new ErasedKeys(List.copyOf(lastOfKey.values()), stamp));
         }
         for (int table = 0; table < TABLES; table++) {
             for (int key = 0; key < KEYS; key++) {

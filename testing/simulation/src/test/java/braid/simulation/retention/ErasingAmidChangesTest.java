@@ -74,7 +74,9 @@ class ErasingAmidChangesTest extends Story {
         awaitNoValues();
 
         pass(90);
-        assertThat(read(through(Start.snapshot()).untilNow())).extracting(Change::keyText).containsExactly("bob");
+        assertThat(read(through(Start.snapshot()).untilNow()))
+                .extracting(Change::keyText)
+                .containsExactly("bob");
     }
 
     @Test
@@ -141,7 +143,8 @@ class ErasingAmidChangesTest extends Story {
     private void produce(String key) {
         HandProducer producer = new HandProducer(cluster, "", 0);
         var batch = producer.numbered(0, 0, HandProducer.record(1, key, SECRET), HandProducer.record(1, "bob", "b"));
-        assertThat(world.await(producer.send(HandProducer.to(TABLE, 0, batch))).errorCode()).isZero();
+        assertThat(world.await(producer.send(HandProducer.to(TABLE, 0, batch))).errorCode())
+                .isZero();
     }
 
     private Reader open(ReadOptions options) {
