@@ -22,6 +22,7 @@ import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimKafkaConsumer;
 import braid.simulation.SimNode;
+import braid.simulation.SimReader;
 import braid.simulation.Story;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -121,7 +122,7 @@ class TableCutsTest extends Story {
 
     @Test
     void aShardThatWasAwayKeepsWhatItSavesAfterTheCutThoughItsClockIsBehind() {
-        startUnderALimit(9);
+        start(new Plan(9, 3, new Policy(Duration.ofMinutes(8), LIMIT, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         List<SimNode> away = cluster.replicasOf(2);
         save(keyIn(2));
         away.forEach(node -> node.host.kill());
@@ -130,7 +131,7 @@ class TableCutsTest extends Story {
         others.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
         pass(3);
         floodUntilTrimmed();
-        others.forEach(node -> node.setClockOffset(Duration.ZERO));
+        pass(45); // The others stop waiting for it to close the ends of their files.
         away.forEach(SimNode::restart);
         awaitHealth();
         pass(3);
@@ -166,15 +167,18 @@ class TableCutsTest extends Story {
     @Test
     void aReaderFromTheEarliestPassesACutAmongASuccessorsUnsealedChanges() {
         Policy policy = new Policy(Policy.DEFAULT.retention(), LIMIT, Policy.DEFAULT.replaceAfter());
-        start(new Plan(3, 2, policy, SMALL.withMoves(new Moves(true, 5_000_000))), 20, 1);
+        start(new Plan(6, 2, policy, SMALL.withMoves(new Moves(true, 5_000_000))), 20, 1);
         save(keyIn(QUIET));
         world.await(cluster.operator.admin().moveShards(List.of(QUIET), 1, List.of()));
         await(() -> RangeMoves.areDone(cluster));
         Write cut = save(keyIn(QUIET));
         floodUntilTrimmed();
         Write kept = save(keyIn(QUIET));
+        assertThat(historyOf(2).durable().through()).isLessThan(cut.position().stamp());
+        SimReader reader = reader().untilNow().open();
 
-        assertThat(readToEnd(reader()).changes.stream()
+        assertThat(await(reader::isClosed)).isLessThan(Duration.ofSeconds(1));
+        assertThat(reader.changes.stream()
                         .filter(write ->
                                 write.position().partition() == cut.position().partition()))
                 .containsExactly(kept);
