@@ -49,6 +49,11 @@ record AuditLogin(@Nullable Path ca, String token) {
                 .build();
     }
 
+    /** Returns what the command line needs. */
+    Map<String, String> environment() {
+        return ca == null ? Map.of() : Map.of(Credentials.CA, ca.toString(), Credentials.TOKEN, token);
+    }
+
     Map<String, String> kafkaSettings() {
         if (ca == null) {
             return Map.of();

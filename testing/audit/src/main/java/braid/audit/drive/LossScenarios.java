@@ -59,6 +59,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         faults.kill(all, 0);
         all.parallelStream().filter(node -> node != dead).forEach(cluster::start);
         Scene.sleep(CUT_MILLIS);
+        acceptTokensInTime();
         long until = gap();
         recoverAll();
         long commanded = scene.now();

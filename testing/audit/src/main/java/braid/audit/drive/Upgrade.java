@@ -28,10 +28,9 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
         }
         nodes.parallelStream().forEach(cluster::start);
         String java = ProcessHandle.current().info().command().orElseThrow();
-        Process init = new ProcessBuilder(
-                        java, "-jar", jar.toString(), "cluster", "init", "--server", cluster.address(0))
-                .inheritIO()
-                .start();
+        ProcessBuilder command = new ProcessBuilder(java, "-jar", jar.toString(), "cluster", "init", "--server", cluster.address(0));
+        command.environment().putAll(scene.login.environment());
+        Process init = command.inheritIO().start();
         HttpClients http = new HttpClients(scene);
         long deadline = scene.now() + AuditRun.PATIENCE.toMillis();
         while (init.waitFor() != 0
