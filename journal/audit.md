@@ -226,3 +226,12 @@ The 1-second check fails on a saturated machine, mostly in a run's first ten sec
 classes at its first connection, and now does so before its node joins. The limit was not changed.
 
 Parsing the record on all cores did not shorten the check (29 s against 24 s, one run each on busy cores), so it uses one.
+
+## On four cores, before 0.7.0
+
+One plain run at 9a7c0656, one scenario at a time, shared four cores with builds and tests. No answer was wrong. `cuts`, `deposed`, `wholesale`, `restore` and `probes` passed. The others failed on time:
+waits of over 1 s when healthy, mostly of Kafka readers in the first 20 s, readers of `heavy` and `broad` that expired, and a cluster that was not ready within 15 s. For that last, in the two logs that were read, nodes had marked each other as slow,
+in one case all three of a replica set. No control with spare cores was run here.
+
+The first secured run of `blackout` and `upgrade` showed two gaps in the audit itself. It never accepted the tokens that a recovery of the catalog suspends, so that its final read was empty and every write counted as lost.
+And it founded the old release's cluster without credentials. No check was changed.

@@ -59,3 +59,30 @@ Three runs in turn, of 282aad5f against 0.6.1. The first run of 0.6.1 had a busy
 | The live p99 beside it | 35, 27, 25 | **43, 37, 36** |
 
 The goal of 6 million under one cursor was reached only with one log and no pace. HTTP reads 0.43 million, as before. Kafka, a cold disk and refilling were not timed or changed.
+
+## The first half second
+
+**Problem.** By streams, the live p99 was 44 to 55 ms, against 22 to 28 on 0.6.1. The longest wait of each 0.1 s showed that the guess above was wrong. It is the *first* read by streams of new processes that costs, in its first 0.2 s.
+Later ones have 13 to 30 ms, with the worst waits at the nodes' collections, which pause for 6 to 19 ms. Single runs with switches, at 9a7c0656, where a healthy p99 was about 7:
+
+| | The first read: p99, ms | Later reads: p99, ms | Their time, s |
+| --- | --- | --- | --- |
+| As it was | 55, 57 | 19 to 30 | 0.9 to 1.4 |
+| Two workers, not ten | 39 | 19 to 27 | 0.8 to 1.5 |
+| Starting at an eighth of the rate | | 17 to 26 | 1.5 to 1.8 |
+| Slowing down after 20 ms, not 100 | | 19, 20 | 1.3, 1.6 |
+| No prefetching | | 20 to 24 | 1.1, 1.2 |
+| Without the deviation | | 17, 22 | 1.6, 1.7 |
+| Two workers, a quarter of the rate, and 20 ms | 29 | 16 to 21 | 1.5 to 1.9 |
+
+The last was chosen, with a worker for each three cores. Three runs in turn of `changes=2400000 ways=whole,streams`, 0.6.1 against 1e0beda3:
+
+| | 0.6.1 | Now |
+| --- | --- | --- |
+| By streams, s | 2.5, 1.8, 1.8 | 1.4, 1.8, 1.8 |
+| The live p99 beside it, and before | 28, 28, 29; 9 to 12 | **35, 37, 29**; 8 |
+| One cursor, s | 4.4, 3.6, 3.7 | 2.2, 1.7, 1.6, where it was 1.2 to 1.7 |
+| The live p99 beside it, and before | 16, 14, 14; 10 to 12 | **14, 17, 15**; 8 to 9 |
+
+**The regression is smaller, and not gone.** What is cold was not found. A profile on crowded cores showed only that the loops of two nodes load about 50 classes when the streams open.
+`speed/catch-up` and refilling a disk were not timed. `CopyPace` still holds a refill to 128 MB a second plus twice the writes.

@@ -90,3 +90,34 @@ The changed timing also showed a hole. An outvoted founder's doubt lapsed when 2
 | Up to 30 s after all nodes restart and some stay down | The wait guards against an unnamed rollback. The set-aside work shortened it, and took that back. |
 | A stream stalls with a home shard that holds none of its partitions | The home holds its fences, and a stream cannot change its home. It takes the loss of that shard's majority. Not tried. |
 | No node is ready alone after all have stopped | Unchanged; see [orchestrators](orchestrators.md). |
+
+## The zone's return
+
+**Problem.** One return at peak cost 4,456 ms. Twelve more, with `peak-zones.json` at 9a7c0656 and every jam logged, cost 138 to 610 ms and had no jam, so that run was never repeated. (The three of the last run had the first option below.)
+Two other traces showed a way to it. In the simulation, a leader closed its link to a returning follower, which the log after a copied checkpoint had filled. On 48 separate servers, 4 to 5 s after a zone's return,
+a leader closed its links to eight nodes and marked itself as slow. There, leadership also went back while the same node still copied other shards.
+
+| Option | Verdict |
+| --- | --- |
+| No jam counts just after a peer has returned | Not kept. The burst comes when the copy ends, which can be at any time. |
+| The replicas say when they send a backlog | Not built. The followers of a narrow leader are behind too. |
+| No jam counts while the link, or the whole node, moves much more than in the second before (`Traffic`) | Chosen. A way that has narrowed cannot move more. |
+
+**A wrong turn.** With a factor of 1.25 all tests passed, but one of four other starting moments cost a narrow leader 2,450 ms: a spare follower's appends come in lumps, which rose by 1.3.
+The factors are now 2 for a link and 1.5 for a node. Nine moments then gave 360 to 420 ms. `LeaderHandover` also waits for a node that is far behind in any shard that it shares. That has no test and no figure of its own.
+
+Three runs in turn of `run.py peak-worst 2`, 0.6.1 against 1e0beda3, with `vcpu_wait_s` of 0.4 to 3.5. Every delivery was right. Longest wait in ms:
+
+| Fault | 0.6.1 | Now | Aim |
+| --- | --- | --- | --- |
+| A leader is paused | 713, 705, 672 | **696, 578, 717** | 500 |
+| A leader is killed | 389, 268, 395 | 381, 422, 354 | 500 |
+| It returns | 123, 215, 307 | 232, 236, 170 | 500 |
+| A zone is cut off | 762, 655, 721 | 631, 578, 672 | 1,000 |
+| It returns | 303, 204, 455 | 334, 266, 281 | 1,000 |
+| A leader has 100 Mbit/s | 2,949, 2,966, 2,671 | **561**, 414, 449 | 500 |
+
+Running `WarmUp` at every start did little for the first cut of a zone: 774 and 774 ms, against 803 and 815. It was not kept.
+
+**`PeakFaultsTest`'s margin is as small as it was.** By the moment at which the fault starts, a delayed leader costs 420 to 450 ms, and one whose links are also full 320 to 480.
+Of those 480, the two jams take 290, the election 100, and the way back to the readers 90. The test is deterministic, so only a change of the code can fail it.

@@ -36,3 +36,14 @@ The probe then showed stalls of 0.6 to 0.8 s in adding and removing watchers, so
 
 `SourceTablesTest` failed at a7327d8a, when `source add` exited with 1. A first copy of large rows ends its connection on purpose, to fetch one row at a time, and for that moment the source called itself failing.
 The command only had to look then. Such a planned connection is no longer a failure, and the test checks the log for it.
+
+## What fills a heap at all limits
+
+Heap dumps of `AllLimitsTest`'s nodes, at 149 and 164 MB live, showed these holders.
+
+| Holder | MB seen | Now |
+| --- | --- | --- |
+| Each open stream's partitions, 16 KB for 1,024 tables, and its place in each table's list of watchers | 56 | Unchanged. The limits bound it, at about 90 MB if one node merges all 4,096 streams. |
+| The bounds at which a leader cuts its blocks, kept up to three times | 8 to 9, of over 40 possible | A shard with over 65,536 uses none. |
+| The keys of the history's caches, which outlive their readers and were not counted | 4, of 64 possible | They count. |
+| Kafka's buffer for decompressing | 8 | It is made at the first compressed batch. |
