@@ -1,22 +1,44 @@
 #!/usr/bin/env python3
-"""Prints a workload with four teams and Tidewell's load for each node: workload.py NODES, a multiple of 48."""
+"""Prints a workload with Tidewell's writers and partitions for each 48 nodes, whose load rises in steps."""
+import argparse
 import json
+import math
 import pathlib
-import sys
 
-nodes = int(sys.argv[1])
-copies, rest = divmod(nodes, 48)
-if rest or copies < 1:
-    sys.exit("The number of nodes must be a multiple of 48.")
+TIDEWELL_RATE = 150_000
+MOST_COPIES = 110  # A workload has at most 256 loads. Each copy has two, and each step rounds up.
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("nodes", type=int, help="a multiple of 48")
+parser.add_argument("steps", nargs="*", metavar="RATE:SECONDS", help="writes a second; the default is Tidewell's for each node")
+parser.add_argument("--teams", type=int, default=4)
+parser.add_argument("--warmup", type=int, default=20, help="seconds at the first step's rate")
+options = parser.parse_args()
+size, rest = divmod(options.nodes, 48)
+if rest or size < 1:
+    parser.error("the number of nodes must be a multiple of 48")
+steps = [tuple(map(int, step.split(":"))) for step in options.steps] or [(size * TIDEWELL_RATE, 30)]
+
 workload = json.loads((pathlib.Path(__file__).parents[2] / "workloads/tidewell.json").read_text())
+# Each copy draws busy partitions of its own, so the busiest partition is about as busy as Tidewell's at every size.
+copy_rate = max(TIDEWELL_RATE, steps[-1][0] / MOST_COPIES)
+loads, rate_before, second = [], 0, 0
+for rate, seconds in steps:
+    copies = math.ceil((rate - rate_before) / copy_rate)
+    for load in copies * workload["loads"]:
+        scale = (rate - rate_before) / copies / TIDEWELL_RATE
+        loads.append({**load, "rate": load["rate"] * scale, "from_s": second or -options.warmup})
+    rate_before, second = rate, second + seconds
 workload.update(
-    about=f"Tidewell's writes {copies} times over, on {nodes} nodes, read by four teams.",
-    nodes=nodes,
-    streams=round(nodes * 500 / 912),
-    tables={"orders": nodes * 825, "stock": nodes * 275},
-    writers=copies * workload["writers"],
-    # Each copy draws busy partitions of its own, so the busiest partition is as busy as Tidewell's at every size.
-    loads=copies * workload["loads"],
-    teams=[{"name": "live", "count": 4, "workers": copies * 4}],
+    about=f"Tidewell's writes at up to {rate_before:,} a second, on {options.nodes} nodes, read by {options.teams} teams.",
+    nodes=options.nodes,
+    streams=max(workload["streams"], round(options.nodes * 500 / 912)),
+    tables={"orders": options.nodes * 825, "stock": options.nodes * 275},
+    warmup_s=options.warmup,
+    measure_s=second,
+    writers=size * workload["writers"],
+    flood=len(steps) > 1,  # So that a run past the ceiling still ends, and is checked.
+    loads=loads,
+    teams=[{"name": "live", "count": options.teams, "workers": size * 16 // options.teams}],
 )
 print(json.dumps(workload, indent=1))
