@@ -50,7 +50,7 @@ out = next(folder.glob(f"*/{name}.out"))
 line = re.compile(r"(\S+) +(-?\d+) s +(\S+) writes/s +(\S+) deliveries.*p50 +(\S+) +p99 +(\S+) +max +(\S+)")
 rows = [[float(each.replace(",", "")) for each in found.groups()] for found in map(line.match, out.open()) if found]
 zero = statistics.median(row[0] - row[1] for row in rows)
-print(name, "began at %.1f" % zero, *(text.split(" ", 1)[1] for text in out.open() if not line.match(text)), sep="\n  ")
+print(name, "began at %.1f" % zero, *(text.split(" ", 1)[1].rstrip() for text in out.open() if not line.match(text)), sep="\n  ")
 machines = {path.parent: [json.loads(text) for text in gzip.open(path)] for path in folder.glob(f"*/{name}.usage.gz")}
 for start, end in [map(int, span.split(":")) for span in sys.argv[3:]]:
     own = [row for row in rows if start < row[1] <= end]
