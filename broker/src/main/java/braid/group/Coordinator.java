@@ -15,8 +15,8 @@ import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
-import braid.shard.LossJudge;
 import braid.shard.Shard;
+import braid.shard.loss.LossJudge;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -75,7 +75,7 @@ final class Coordinator {
         this.passes = passes;
         this.shard = shard;
         this.name = name;
-        this.reports = new Reports(new ArrivalCheck(context, judge, () -> {
+        this.reports = new Reports(new ArrivalCheck(context.loop(), context.catalog(), judge, () -> {
             if (!stopped) {
                 react();
             }

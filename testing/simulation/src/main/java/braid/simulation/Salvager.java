@@ -5,10 +5,10 @@ import static braid.model.Invariants.check;
 import braid.host.Disk;
 import braid.model.ChangeFormat;
 import braid.model.Position;
-import braid.recovery.LostChanges;
-import braid.recovery.LostFile;
-import braid.recovery.LostFiles;
-import braid.recovery.ReplicaChanges;
+import braid.recovery.salvage.LostChanges;
+import braid.recovery.salvage.LostFile;
+import braid.recovery.salvage.LostFiles;
+import braid.recovery.salvage.ReplicaChanges;
 import braid.testing.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +16,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Takes the changes that an operator gets out of a node's folder, as with {@code braid node salvage}. */
-interface Salvager {
+public interface Salvager {
     void take(String table, Position position, ChangeFormat change);
 
     /** Reads all lost files, each of which must have something. */
