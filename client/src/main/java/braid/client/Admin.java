@@ -47,6 +47,10 @@ import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.ShardsMoved;
 import braid.protocol.CompactedProtocol.ChangePolicy;
+import braid.protocol.ErasureProtocol.Erase;
+import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.PlanErasure;
+import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -64,6 +68,7 @@ import braid.protocol.TableProtocol.TableDrop;
 import braid.protocol.UpgradeProtocol.UpgradeCluster;
 import braid.protocol.UpgradeProtocol.Upgraded;
 import braid.protocol.WriteProtocol.GetRoutes;
+import braid.wire.Bytes;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.Collection;
@@ -268,6 +273,27 @@ public final class Admin {
     public CompletableFuture<Void> dropTable(TableDrop previewed) {
         return once(ticket -> new DropTable(ticket, previewed.table(), previewed.identity()))
                 .thenAccept(done -> {});
+    }
+
+    /**
+     * Makes each change that a key has had so far a delete without headers, for good. It keeps later writes, and saves no change
+     * itself. The values leave the disks afterwards, which {@link #erasureOf} shows.
+     */
+    public CompletableFuture<ErasureStatus> erase(String table, Bytes key) {
+        return erase(table, key, client.deadlineMicros());
+    }
+
+    /** Says how far a key's last erasure has come. */
+    public CompletableFuture<ErasureStatus> erasureOf(String table, Bytes key) {
+        return client.call(new ReadErasure(table, key));
+    }
+
+    private CompletableFuture<ErasureStatus> erase(String table, Bytes key, long deadline) {
+        return client.call(new PlanErasure(table, key))
+                .thenCompose(plan -> callIfWanted(new Erase(table, key, plan)))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FENCED) && !client.hasPassed(deadline)
+                        ? erase(table, key, deadline)
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** Gives a table or feed the Kafka topic that it would have had if it had been made {@link #unaligned}. */

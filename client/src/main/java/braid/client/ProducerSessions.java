@@ -145,31 +145,17 @@ final class ProducerSessions implements EndedSessions.Successors {
         if (write.among == shards) {
             busySessionAt(write.place).add(write);
         } else {
-            divide(write).forEach(this::add);
+            write.divide(shards).forEach(this::add);
         }
     }
 
     @Override
     public void putFirst(List<PendingWrites> unsaved) {
         for (int i = unsaved.size() - 1; i >= 0; i--) {
-            divide(unsaved.get(i)).forEach(part -> busySessionAt(part.place).addFirst(part));
+            unsaved.get(i)
+                    .divide(shards)
+                    .forEach(part -> busySessionAt(part.place).addFirst(part));
         }
-    }
-
-    /** A named writer's change follows others of one shard, and can go to no other. */
-    private List<PendingWrites> divide(PendingWrites write) {
-        int before = write.shard();
-        List<PendingWrites> parts = write.divide(shards);
-        if (write.span == null || parts.get(0).shard() == before) {
-            return parts;
-        }
-        outcomes.fail(
-                parts,
-                new BraidException(
-                        ErrorCode.WRITER_FORGOTTEN,
-                        "Shard %d has passed its partitions on. Open the writer '%s' again, and go on from its checkpoint."
-                                .formatted(before, write.span.name())));
-        return List.of();
     }
 
     @Override
@@ -188,7 +174,17 @@ final class ProducerSessions implements EndedSessions.Successors {
     public void reportLoss(ShardRange slots, BraidException why) {
         shards.ranges.stream()
                 .filter(range -> range.overlaps(slots.from(), slots.to()))
-                .forEach(range -> nextToWriteTo(range).inheritedLosses.put(slots, why));
+                .forEach(range -> nextToWriteTo(range).inheritedLosses.put(partOf(slots, range), why));
+    }
+
+    /** A session that passes a loss on must not have the writer told again in the slots of others. */
+    private static ShardRange partOf(ShardRange lost, ShardRange slots) {
+        return new ShardRange(
+                lost.shard(),
+                Math.max(lost.from(), slots.from()),
+                Math.min(lost.to(), slots.to()),
+                lost.since(),
+                lost.until());
     }
 
     /** If a shard's move was made again, the session to its first form can still save writes in it. */
