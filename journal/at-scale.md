@@ -17,3 +17,7 @@ One machine has no network between its nodes, one disk, and 32 cores for servers
 **On 144 servers of one core,** since 240 fell into a state of long waits and did not leave it:
 
 5. Which keeps it there: the tick, the number of shards, the number of proxies, or quick doubts? Beside them, 48 servers time a new rule for the tick against 0.6.1.
+
+**On 240 again:** 6. Does the slack of `WideCluster` keep it out of that state, through a scrape of all nodes, a start at full load, and faults? Only then does the largest run follow.
+
+**On 912 servers of one core:** 7. Does the brief's largest size form, and take 3,000,000 writes a second to a million partitions? What does it hold, and what do a destroyed machine and a zone cost?
