@@ -19,7 +19,7 @@ And 288 shards on 36 nodes made three stops, though twelve leaders need one. A c
 
 Going straight to the leaders from 32 KiB a tick for each is computed: 50 µs for a message and its answer, against about 1.5 ns for each byte passed on. Its gain was not measured.
 
-**The price.** The busiest node of a large cluster has more messages and links than under the tiers, which had a stop more to spread them over. [Scaling](../docs/scaling.md#simulated) has the counts.
+**The price.** The busiest node of a large cluster has more messages and links than under the tiers, which had a stop more to spread them over. [Scaling](earlier-scale.md#simulated) has the counts.
 On one-core machines, where a message cost 115 µs, that needs a run before it is trusted.
 
 ## Tidewell's wait

@@ -4,7 +4,7 @@
 
 **Problem.** The target is 1,000 nodes, with a p99 of 100 ms and at most 1.5 times the CPU for each write of 48 nodes. The
 simulation counts messages and links, but computing takes no time in it, so only machines can show the cost.
-[docs/scaling.md](../docs/scaling.md) describes the machines, and has the present figures.
+[docs/scaling.md](earlier-scale.md) describes the machines, and has the present figures.
 
 **What ran.** We asked for 249 servers. Fourteen did not start, which left 76 in the smallest zone, so the cluster had 228.
 There was no time for 1,000, and it was not run. Neither was a catalog without a majority on these machines, nor load on
@@ -193,4 +193,4 @@ property of Braid, and it is one of slow cores under a costly network. It also m
 On 240 of these faster servers a zone cut took 2.2 s, against 3.6 s before the zones took turns, and the load started with a longest wait of 0.8 s.
 Since both the code and the machines changed, that shows that the fixes do no harm, and not how much they gain.
 
-In [Scaling](../docs/scaling.md), the fast machines ran `4c79be8`. The slow ones ran `296ab07` on 912 servers, and builds close to it on 48 and 240.
+In [Scaling](earlier-scale.md), the fast machines ran `4c79be8`. The slow ones ran `296ab07` on 912 servers, and builds close to it on 48 and 240.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the four teams' table of docs/scaling.md: plot.py FILE.png. It needs Matplotlib."""
+"""Draws the four teams' table of journal/earlier-scale.md: plot.py FILE.png. It needs Matplotlib."""
 import pathlib
 import sys
 
@@ -11,7 +11,7 @@ PANELS = {
     "Most links from one node to others": "Most links from one node to others",
 }
 
-page = (pathlib.Path(__file__).parents[2] / "docs/scaling.md").read_text()
+page = (pathlib.Path(__file__).parents[2] / "journal/earlier-scale.md").read_text()
 table = page.split("### Four teams")[1].split("###")[0]
 cells = [[cell.strip() for cell in line.split("|")[1:-1]] for line in table.splitlines() if line.startswith("|")]
 rows = {name: values for name, *values in cells}
