@@ -35,8 +35,11 @@ final class BatchInterval {
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
 
-    /** A leader that takes longer than so many ticks to commit is behind, or is given too little time to run. */
-    private static final int TICKS_FOR_A_COMMIT = 4;
+    /** Where threads wait for cores, each round delays the others. A round has about twice as many such waits as its commit. */
+    private static final int DELAYS_IN_A_TICK = 2;
+
+    /** Rounds that take less than one part in so many of a core are not what threads wait for. */
+    private static final int LEAST_PART_OF_A_CORE = 8;
 
     /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
     private static final long RESERVE_MICROS_A_REPLICA = 40;
@@ -57,12 +60,16 @@ final class BatchInterval {
      * @param loopBusy the share of its time that the loop works
      * @param coresBusy the same of the cores that the node may use
      * @param roundsPart the part of the node's work that rounds make
-     * @param commitMicros how long its entries took on average
      */
-    static double needed(long tick, double loopBusy, double coresBusy, double roundsPart, double commitMicros) {
+    static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
         double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
         double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
-        return Math.min(LONGEST_MICROS, Math.max(tick * busy * room, commitMicros / TICKS_FOR_A_COMMIT));
+        return Math.min(LONGEST_MICROS, tick * busy * room);
+    }
+
+    /** Returns the tick that a leader wants for its {@link CommitDelay}, given the price of one of its rounds. */
+    static double wantedForDelay(long delayMicros, long roundMicros) {
+        return Math.min(LONGEST_MICROS, Math.min(DELAYS_IN_A_TICK * delayMicros, LEAST_PART_OF_A_CORE * roundMicros));
     }
 
     /**

@@ -107,7 +107,7 @@ public final class RoundMeter {
         Load load = load();
         long tick = tickMicros();
         if (fixedTickMicros == 0) {
-            long needed = load.tickMicros() > 0 ? load.tickMicros() : Math.max(tick, need.reserveMicros());
+            long needed = load.tickMicros() > 0 ? load.suitingTickMicros() : Math.max(tick, need.reserveMicros());
             tick = BatchInterval.next(tick, needed);
         }
         int proxies = proxies();
@@ -122,7 +122,7 @@ public final class RoundMeter {
         long period = Math.max(1, host.loop().nowMicros() - measuredAt);
         measuredAt += period;
         need.measure(period, tickMicros());
-        own = new Load(need.micros(), proxyMicros * 1_000_000 / period);
+        own = need.load(proxyMicros * 1_000_000 / period);
         proxyMicros = 0;
         if (need.hasRounds()) {
             beat.hurry();

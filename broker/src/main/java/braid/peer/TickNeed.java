@@ -4,6 +4,7 @@ import braid.catalog.Catalog;
 import braid.host.Host;
 import braid.host.Host.CpuTime;
 import braid.host.Host.MachineLoad;
+import braid.link.LinkProtocol.Load;
 import braid.link.Links;
 
 /** Measures this node's work, and works out which tick it needs by the rule of {@link BatchInterval}. */
@@ -20,6 +21,7 @@ final class TickNeed {
     private final Catalog catalog;
     private final Links links;
     private final int self;
+    private final CommitDelay delay = new CommitDelay();
     private CpuTime used;
     private int coldPeriodsLeft;
 
@@ -30,9 +32,9 @@ final class TickNeed {
 
     private long entries;
     private long batches;
-    private long commits;
-    private long commitMicros;
     private double average;
+    private boolean leads;
+    private double averageForDelay;
     private boolean hasWork;
 
     TickNeed(Host host, Catalog catalog, Links links, int self) {
@@ -51,8 +53,7 @@ final class TickNeed {
     }
 
     void onCommitted(long tookMicros) {
-        commits++;
-        commitMicros += tookMicros;
+        delay.onCommitted(tookMicros);
     }
 
     /** Returns whether the last period had about a message's worth of work in each tick. */
@@ -60,9 +61,10 @@ final class TickNeed {
         return average > 0;
     }
 
-    /** Returns the tick that this node needs, or 0 if it has had no changes to handle. */
-    long micros() {
-        return hasWork ? Math.max((long) average, reserveMicros()) : 0;
+    /** Returns this node's load, in which it needs no tick if it has had no changes to handle. */
+    Load load(long proxyMicros) {
+        long tick = hasWork ? Math.max((long) average, reserveMicros()) : 0;
+        return new Load(tick, proxyMicros, leads ? 1 : 0, (long) averageForDelay);
     }
 
     long reserveMicros() {
@@ -94,20 +96,20 @@ final class TickNeed {
                 loop *= 2;
                 busy *= 2;
             }
-            double commit = (double) commitMicros / Math.max(1, commits);
             average = BatchInterval.smoothed(
                     average > 0 ? average : tick,
-                    BatchInterval.needed(tick, loop, busy, forRounds / cores, commit),
+                    BatchInterval.needed(tick, loop, busy, forRounds / cores),
                     tick);
         } else {
             average = 0;
         }
+        leads = hasRounds && delay.hasCommits();
+        double wanted = BatchInterval.wantedForDelay(delay.takeMicros(), round);
+        averageForDelay = leads ? BatchInterval.smoothed(averageForDelay, wanted, tick) : 0;
         hasWork = hasRounds || batches > 0;
         coldPeriodsLeft = Math.max(0, coldPeriodsLeft - (hasWork ? 1 : 0));
         entries = 0;
         batches = 0;
-        commits = 0;
-        commitMicros = 0;
     }
 
     /** No tick relieves a machine of other programs. So it counts only as far as all nodes, and clients as busy as they, could fill it. */

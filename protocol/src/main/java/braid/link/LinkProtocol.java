@@ -246,12 +246,19 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      *
      * @param tickMicros the longest tick that any of them needs, or 0 if none has changes to handle
      * @param proxyMicros how long they take in a second to pass on what writers send them
+     * @param leaders how many of them are busy leaders
+     * @param leadersTickMicros the sum of the ticks that those want because their commits are delayed
      */
-    public record Load(long tickMicros, long proxyMicros) {
-        public static final Load NONE = new Load(0, 0);
+    public record Load(long tickMicros, long proxyMicros, int leaders, long leadersTickMicros) {
+        public static final Load NONE = new Load(0, 0, 0, 0);
 
         public Load plus(Load other) {
-            return new Load(Math.max(tickMicros, other.tickMicros), proxyMicros + other.proxyMicros);
+            return new Load(Math.max(tickMicros, other.tickMicros), proxyMicros + other.proxyMicros, leaders + other.leaders, leadersTickMicros + other.leadersTickMicros);
+        }
+
+        /** Returns the tick that suits them all. Leaders count by their mean: among many machines, some are always slow. */
+        public long suitingTickMicros() {
+            return Math.max(tickMicros, leadersTickMicros / Math.max(1, leaders));
         }
     }
 
