@@ -4,10 +4,13 @@ import static braid.peer.BatchInterval.needed;
 import static braid.peer.BatchInterval.next;
 import static braid.peer.BatchInterval.reserve;
 import static braid.peer.BatchInterval.smoothed;
+import static braid.peer.BatchInterval.wantedForDelay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import braid.link.LinkProtocol.Load;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -30,7 +33,7 @@ class BatchIntervalTest {
             List<Long> ticks = new ArrayList<>();
             for (int period = 0; period < periods; period++) {
                 double busy = Math.min(1, otherWork + roundMicros / tick);
-                average = smoothed(average, needed(tick, busy, 0, pricedMicros / tick / busy, 0), tick);
+                average = smoothed(average, needed(tick, busy, 0, pricedMicros / tick / busy), tick);
                 tick = decided;
                 decided = next(decided, (long) average);
                 ticks.add(tick);
@@ -53,12 +56,12 @@ class BatchIntervalTest {
 
     @Test
     void aMachineThatIsFullOfRoundsIsKeptHalfIdle() {
-        assertThat(needed(10_000, 0.1, 0.5, 1, 0)).isCloseTo(10_000, within(1.0));
+        assertThat(needed(10_000, 0.1, 0.5, 1)).isCloseTo(10_000, within(1.0));
     }
 
     @Test
     void aNodeWithAMachineToItselfMayFillThreeQuartersWhateverItsHostWithholds() {
-        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.95, 0.2), 1, 0))
+        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.95, 0.2), 1))
                 .isCloseTo(10_000, within(1.0));
     }
 
@@ -79,12 +82,27 @@ class BatchIntervalTest {
     /** A process that is stopped four fifths of the time uses little CPU. */
     @Test
     void aLeaderThatIsBehindGetsALongTickThoughItSeemsIdle() {
-        assertThat(next(3_000, (long) needed(3_000, 0.2, 0.1, 0.5, 90_000))).isEqualTo(20_000);
+        assertThat(next(3_000, (long) wantedForDelay(90_000, 3_000))).isEqualTo(20_000);
+    }
+
+    @Test
+    void delayedCommitsDoNotLengthenTheTickMuchForCheapRounds() {
+        assertThat(wantedForDelay(90_000, 250)).isEqualTo(2_000);
+    }
+
+    @Test
+    void oneSlowLeaderAmongManyLeavesTheTickAsItIs() {
+        Load quick = new Load(4_000, 0, 1, 2_000);
+        Load slow = new Load(4_000, 0, 1, 20_000);
+        Load follower = new Load(3_000, 0, 0, 0);
+        assertThat(Collections.nCopies(15, quick).stream().reduce(slow, Load::plus).suitingTickMicros()).isEqualTo(4_000);
+        assertThat(slow.plus(slow).plus(quick).plus(follower).suitingTickMicros()).isEqualTo(14_000);
     }
 
     @Test
     void onlyHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
-        assertThat(needed(20_000, 1, 1, 1, 1e6)).isEqualTo(20_000);
+        assertThat(needed(20_000, 1, 1, 1)).isEqualTo(20_000);
+        assertThat(wantedForDelay(1_000_000, 1_000_000)).isEqualTo(20_000);
         assertThat(reserve(6, false)).isEqualTo(2_000);
         assertThat(reserve(6, true)).isEqualTo(14_000);
         assertThat(reserve(3 * 48, false)).isEqualTo(6_000);
