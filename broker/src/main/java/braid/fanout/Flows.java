@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +176,17 @@ final class Flows {
     void endAll(BraidException reason) {
         subscribers().forEach(subscriber -> subscriber.end(reason));
         unattended().forEach(Flow::close);
+    }
+
+    /** Their subscribers get new flows. */
+    void closeWhere(Predicate<Flow> isStale) {
+        for (Flow flow : all.stream().filter(isStale).toList()) {
+            if (flow.hasSubscribers()) {
+                flow.subscribers().forEach(Subscriber::fallOff);
+            } else {
+                flow.close();
+            }
+        }
     }
 
     boolean hasTooManyUnattended() {

@@ -2,6 +2,7 @@ package braid.simulation.move;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove;
@@ -27,6 +28,7 @@ import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +63,70 @@ class WritersAcrossMovesTest extends Story {
         }
 
         assertThat(read(ReadOptions.feed("orders").untilNow())).hasSize(90);
+    }
+
+    @Test
+    void theErrorAfterAMergeNamesEachShardThatLostWrites() {
+        start(1, 2, 60, 1);
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        var backup = backUp();
+        world.await(own.put("orders", keyIn(0), "lost"));
+        world.await(own.put("orders", keyIn(1), "lost"));
+        restore(backup, Duration.ZERO);
+        RangeMoves.start(cluster, List.of(0, 1), List.of(new RangeMove.Successor(0, SLOTS, List.of(0))));
+        pass(400);
+
+        assertThatThrownBy(() -> world.await(own.put("orders", keyIn(0), "later")))
+                .hasMessageContainingAll("Shard 0 ", "Shard 1 ");
+    }
+
+    @Test
+    void aLossIsNotToldAgainInOneSuccessorWhenAnotherMoves() {
+        start(new SimCluster.Plan(3, 1, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1);
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        String first = keyWhosePartition(partition -> partition == 0);
+        var backup = backUp();
+        world.await(own.put("orders", first, "lost"));
+        restore(backup, Duration.ZERO);
+        world.await(cluster.operator.admin().moveShards(List.of(0), 2, List.of()));
+        pass(400);
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(own.put("orders", first, "refused")));
+        world.await(own.put("orders", first, "saved"));
+
+        List<Integer> open = leaderOf(Catalog.SHARD)
+                .node()
+                .context()
+                .catalog()
+                .shardMap()
+                .now()
+                .shards();
+        world.await(cluster.operator.admin().moveShards(open.subList(1, 2), 1, List.of()));
+        for (int i = 0; i < 40; i++) {
+            assertThat(world.await(own.put("orders", first, "saved too")).sequence())
+                    .isEqualTo(i + 2);
+            pass(1);
+        }
+    }
+
+    @Test
+    void aWriteFindsItsShardThoughARollbackGaveItsNumberToOtherSlots() {
+        start(new SimCluster.Plan(3, 1, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1);
+        var backup = backUp();
+        world.await(cluster.operator.admin().moveShards(List.of(0), 2, List.of()));
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        world.await(own.put("orders", keyWhosePartition(partition -> partition == 59), "lost"));
+        pass(1);
+        for (SimNode node : cluster.nodes) {
+            node.host.crash();
+            node.host.disk().restore(backup.get(node.id()));
+        }
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        world.await(cluster.client(cluster.newHost("admin")).admin().moveShards(List.of(0), 5, List.of()));
+
+        var saved = world.await(own.put("orders", keyWhosePartition(partition -> partition == 20), "value"));
+
+        assertThat(saved.sequence()).isEqualTo(1);
     }
 
     @ParameterizedTest
