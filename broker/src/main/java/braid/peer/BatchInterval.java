@@ -35,8 +35,8 @@ final class BatchInterval {
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
 
-    /** Where threads wait for cores, each round delays the others. A round has about twice as many such waits as its commit. */
-    private static final int DELAYS_IN_A_TICK = 2;
+    /** Where threads wait for cores, each round delays the others. A round has about three times as many such waits as its commit. */
+    private static final int DELAYS_IN_A_TICK = 3;
 
     /** Rounds that take less than one part in so many of a core are not what threads wait for. */
     private static final int LEAST_PART_OF_A_CORE = 8;

@@ -13,13 +13,15 @@ import org.junit.jupiter.api.Test;
 class GatherTest {
     private static final long TICK = 20_000;
 
-    private static final long SILENCE = TICK / 20;
+    private static final long SHORT_TICK = 6_000;
+    private static final long SILENCE = SHORT_TICK / 20;
 
     private final World world = new World(1);
     private final Loop loop = world.host("node").loop();
     private final StringBuilder batch = new StringBuilder();
     private final List<String> batches = new ArrayList<>();
-    private final Gather gather = new Gather(loop, () -> TICK, () -> {
+    private long tick = TICK;
+    private final Gather gather = new Gather(loop, () -> tick, () -> {
         batches.add(batch.toString());
         batch.setLength(0);
     });
@@ -50,15 +52,33 @@ class GatherTest {
     }
 
     @Test
-    void aSourceThatHasStoppedIsWaitedForOnce() {
+    void aSourceThatHasStoppedIsWaitedForOnceAtAShortTick() {
+        tick = SHORT_TICK;
         makeRegular("abc");
-        hear("ab", TICK);
+        hear("ab", tick);
         hear("ab", SILENCE + 10);
         assertThat(batches).containsExactly("ab", "ab");
     }
 
     @Test
-    void noRoundWaitsForTheSourcesThatHappenToHaveNothing() {
+    void atALongTickOneThinRoundDoesNotCutUpTheNextAndAStoppedSourceIsForgotten() {
+        makeRegular("abc");
+        hear("a", TICK);
+        batches.clear();
+        hear("a", TICK / 10);
+        hear("b", TICK / 10);
+        hear("c", TICK - TICK / 5);
+        assertThat(batches).containsExactly("abc");
+
+        IntStream.range(0, 8).forEach(round -> hear("ab", TICK));
+        batches.clear();
+        hear("ab", 10);
+        assertThat(batches).containsExactly("ab");
+    }
+
+    @Test
+    void noRoundOfAShortTickWaitsForTheSourcesThatHappenToHaveNothing() {
+        tick = SHORT_TICK;
         Random random = new Random(1);
         for (double chance : new double[] {0.99, 0.4}) {
             int prompt = 0;
@@ -71,7 +91,7 @@ class GatherTest {
                 sources.chars().forEach(source -> hear(Character.toString(source), 10));
                 world.runFor(SILENCE);
                 prompt += round >= 0 && batches.equals(List.of(sources.toString())) ? 1 : 0;
-                world.runFor(TICK - SILENCE - 10L * sources.length());
+                world.runFor(tick - SILENCE - 10L * sources.length());
             }
             assertThat(prompt).isGreaterThanOrEqualTo(198);
         }
@@ -83,13 +103,13 @@ class GatherTest {
             hear(String.valueOf(source), TICK / 100);
         }
         world.runFor(2 * TICK);
-        assertThat(batches).hasSizeLessThan(120);
+        assertThat(batches).hasSizeLessThan(30);
         assertThat(String.join("", batches)).hasSize(1_000);
     }
 
     private void makeRegular(String sources) {
-        hear(sources, TICK);
-        hear(sources, TICK);
+        hear(sources, tick);
+        hear(sources, tick);
         batches.clear();
     }
 

@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * something differs from round to round, but their number is steady. So a round's batch waits for no particular source: it goes once
  * about as many have been heard as in the last rounds. Only if far fewer have come does it wait, for a part of the tick.
  *
- * <p>Stragglers get further batches, as far as a budget allows. Each batch costs all later stages a round.
+ * <p>Stragglers get further batches, as far as a budget allows. Each batch costs all later stages a round. At a long tick that costs more than
+ * waiting does, so a round then waits for nearly as many sources as the fullest of the last ones had. See journal/withheld-cores.md.
  */
 public final class Gather {
+    /** A tick of this length or more shows that cores are short. */
+    public static final long SCARCE_FROM_MICROS = 8_000;
+
     private static final int ROUNDS_REMEMBERED = 8;
 
     /** If the number of sources has lately differed by no more than this, none is expected beyond the most. */
@@ -23,13 +27,16 @@ public final class Gather {
     /** One of so many sources may be missing although it never was in the last rounds. */
     private static final int SOURCES_FOR_AN_ABSENCE = 16;
 
+    /** While cores are short, no more than one of so many sources is taken to be missing. */
+    private static final int SOURCES_FOR_AN_ABSENCE_IF_SCARCE = 8;
+
     /** A round that may be complete is taken to be so after a silence of this part of a tick. */
     private static final int SILENCE_DIVISOR = 20;
 
     /** Threads and networks are late by about this much however short the tick. */
     private static final long JITTER_MICROS = 3_000;
 
-    /** In the long run, batches are this far apart, but from a quarter to three quarters of a tick. */
+    /** In the long run, batches are this far apart, but from half to three quarters of a tick. */
     private static final long SPACING_MICROS = 2_500;
 
     private final Loop loop;
@@ -113,6 +120,9 @@ public final class Gather {
         }
         // The sources of a single round may each have sent a lone change.
         enough = roundsSinceLull <= 1 ? 0 : fewest - (most - fewest) - most / SOURCES_FOR_AN_ABSENCE;
+        if (tick >= SCARCE_FROM_MICROS) {
+            enough = Math.max(enough, most - most / SOURCES_FOR_AN_ABSENCE_IF_SCARCE);
+        }
         all = most - fewest <= STEADY_RANGE ? most : Integer.MAX_VALUE;
         heard.clear();
         roundBegan = now;
@@ -148,7 +158,7 @@ public final class Gather {
         roundHasFlushed = true;
         long now = loop.nowMicros();
         long tick = tickMicros.getAsLong();
-        long spacing = Math.max(tick / 4, Math.min(SPACING_MICROS, tick * 3 / 4));
+        long spacing = Math.max(tick / 2, Math.min(SPACING_MICROS, tick * 3 / 4));
         budgetFrom = Math.min(Math.max(budgetFrom + spacing, now), now + tick);
         flush.run();
     }

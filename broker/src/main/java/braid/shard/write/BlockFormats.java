@@ -2,6 +2,7 @@ package braid.shard.write;
 
 import braid.config.NodeConfig.Tuning;
 import braid.host.Loop;
+import braid.link.Gather;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,9 +18,6 @@ final class BlockFormats {
 
     /** Batches of this part of a full entry come from a bulk load or have large values, and their writers are in no hurry. */
     private static final int BULK_DIVISOR = 16;
-
-    /** A tick this long shows that cores are scarce. Raw blocks would have each replica compress them. */
-    private static final long SCARCE_FROM_MICROS = 8_000;
 
     private final Loop loop;
     private final LongSupplier tickMicros;
@@ -47,7 +45,7 @@ final class BlockFormats {
         excess = Math.min(2 * limit, Math.max(0, excess - rate * (now - countedAt) / 1e6) + bytes);
         countedAt = now;
         boolean heavy = excess >= limit
-                || tickMicros.getAsLong() >= SCARCE_FROM_MICROS
+                || tickMicros.getAsLong() >= Gather.SCARCE_FROM_MICROS
                 || bytes >= (long) tuning.windowBytes() * Math.min(batches, BULK_DIVISOR) / BULK_DIVISOR;
         return new BlockFormat(cuts, tuning.windowBytes() / 256, heavy);
     }
