@@ -79,6 +79,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public int machinePercent() {
+            return host.machinePercent();
+        }
+
+        @Override
         public ComputePool calculator() {
             return host.calculator();
         }
@@ -196,6 +201,11 @@ public final class FaultSwitch implements Network {
         @Override
         public long bytesRead() {
             return lost.contains(Direction.IN) ? 0 : requireNonNull(connection).bytesRead();
+        }
+
+        @Override
+        public long bytesSent() {
+            return requireNonNull(connection).bytesSent();
         }
 
         @Override
