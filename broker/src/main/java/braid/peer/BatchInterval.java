@@ -7,6 +7,8 @@ package braid.peer;
  *
  * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
  * moves those limits. See journal/measured-tick.md.
+ *
+ * <p>A thread that is kept from its core looks idle. That shows in the commits instead, so leaders also want a tick for those. See journal/withheld-cores.md.
  */
 final class BatchInterval {
     /** With less, several leaders would seldom propose within one tick, and mergers would have to ask them to close. */
@@ -34,6 +36,9 @@ final class BatchInterval {
 
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
+
+    /** A leader that takes longer than so many ticks to commit is behind, or is given too little time to run. */
+    private static final int TICKS_FOR_A_COMMIT = 4;
 
     /** Where threads wait for cores, each round delays the others. A round has about three times as many such waits as its commit. */
     private static final int DELAYS_IN_A_TICK = 3;
@@ -67,9 +72,10 @@ final class BatchInterval {
         return Math.min(LONGEST_MICROS, tick * busy * room);
     }
 
-    /** Returns the tick that a leader wants for its {@link CommitDelay}, given the price of one of its rounds. */
-    static double wantedForDelay(long delayMicros, long roundMicros) {
-        return Math.min(LONGEST_MICROS, Math.min(DELAYS_IN_A_TICK * delayMicros, LEAST_PART_OF_A_CORE * roundMicros));
+    /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */
+    static double wantedFor(CommitTimes.Median commit, long roundMicros) {
+        long forDelay = Math.min(DELAYS_IN_A_TICK * commit.delayMicros(), LEAST_PART_OF_A_CORE * roundMicros);
+        return Math.min(LONGEST_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
     /**

@@ -21,7 +21,7 @@ final class TickNeed {
     private final Catalog catalog;
     private final Links links;
     private final int self;
-    private final CommitDelay delay = new CommitDelay();
+    private final CommitTimes commits = new CommitTimes();
     private CpuTime used;
     private int coldPeriodsLeft;
 
@@ -33,8 +33,10 @@ final class TickNeed {
     private long entries;
     private long batches;
     private double average;
-    private boolean leads;
-    private double averageForDelay;
+
+    /** The tick wanted for commits, or 0 if this is no busy leader. */
+    private double averageForCommits;
+
     private boolean hasWork;
 
     TickNeed(Host host, Catalog catalog, Links links, int self) {
@@ -53,7 +55,7 @@ final class TickNeed {
     }
 
     void onCommitted(long tookMicros) {
-        delay.onCommitted(tookMicros);
+        commits.onCommitted(tookMicros);
     }
 
     /** Returns whether the last period had about a message's worth of work in each tick. */
@@ -64,7 +66,7 @@ final class TickNeed {
     /** Returns this node's load, in which it needs no tick if it has had no changes to handle. */
     Load load(long proxyMicros) {
         long tick = hasWork ? Math.max((long) average, reserveMicros()) : 0;
-        return new Load(tick, proxyMicros, leads ? 1 : 0, (long) averageForDelay);
+        return new Load(tick, proxyMicros, averageForCommits > 0 ? 1 : 0, (long) averageForCommits);
     }
 
     long reserveMicros() {
@@ -103,9 +105,10 @@ final class TickNeed {
         } else {
             average = 0;
         }
-        leads = hasRounds && delay.hasCommits();
-        double wanted = BatchInterval.wantedForDelay(delay.takeMicros(), round);
-        averageForDelay = leads ? BatchInterval.smoothed(averageForDelay, wanted, tick) : 0;
+        CommitTimes.Median commit = commits.takeMedian();
+        averageForCommits = hasRounds && commit != null
+                ? BatchInterval.smoothed(averageForCommits, BatchInterval.wantedFor(commit, round), tick)
+                : 0;
         hasWork = hasRounds || batches > 0;
         coldPeriodsLeft = Math.max(0, coldPeriodsLeft - (hasWork ? 1 : 0));
         entries = 0;

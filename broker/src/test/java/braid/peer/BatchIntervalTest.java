@@ -4,11 +4,12 @@ import static braid.peer.BatchInterval.needed;
 import static braid.peer.BatchInterval.next;
 import static braid.peer.BatchInterval.reserve;
 import static braid.peer.BatchInterval.smoothed;
-import static braid.peer.BatchInterval.wantedForDelay;
+import static braid.peer.BatchInterval.wantedFor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import braid.link.LinkProtocol.Load;
+import braid.peer.CommitTimes.Median;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -82,12 +83,14 @@ class BatchIntervalTest {
     /** A process that is stopped four fifths of the time uses little CPU. */
     @Test
     void aLeaderThatIsBehindGetsALongTickThoughItSeemsIdle() {
-        assertThat(next(3_000, (long) wantedForDelay(90_000, 3_000))).isEqualTo(20_000);
+        assertThat(next(3_000, (long) wantedFor(new Median(90_000, 0), 100))).isEqualTo(20_000);
     }
 
     @Test
-    void delayedCommitsDoNotLengthenTheTickMuchForCheapRounds() {
-        assertThat(wantedForDelay(90_000, 250)).isEqualTo(2_000);
+    void commitsThatWaitForCoresLengthenTheTickUnlessRoundsAreCheap() {
+        assertThat(wantedFor(new Median(6_000, 4_000), 3_000)).isEqualTo(12_000);
+        assertThat(wantedFor(new Median(6_000, 4_000), 250)).isEqualTo(2_000);
+        assertThat(wantedFor(new Median(6_000, 100), 3_000)).isEqualTo(1_500);
     }
 
     @Test
@@ -102,7 +105,7 @@ class BatchIntervalTest {
     @Test
     void onlyHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
         assertThat(needed(20_000, 1, 1, 1)).isEqualTo(20_000);
-        assertThat(wantedForDelay(1_000_000, 1_000_000)).isEqualTo(20_000);
+        assertThat(wantedFor(new Median(1_000_000, 900_000), 1_000_000)).isEqualTo(20_000);
         assertThat(reserve(6, false)).isEqualTo(2_000);
         assertThat(reserve(6, true)).isEqualTo(14_000);
         assertThat(reserve(3 * 48, false)).isEqualTo(6_000);

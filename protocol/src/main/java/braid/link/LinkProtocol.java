@@ -247,7 +247,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param tickMicros the longest tick that any of them needs, or 0 if none has changes to handle
      * @param proxyMicros how long they take in a second to pass on what writers send them
      * @param leaders how many of them are busy leaders
-     * @param leadersTickMicros the sum of the ticks that those want because their commits are delayed
+     * @param leadersTickMicros the sum of the ticks that those want for their commits
      */
     public record Load(long tickMicros, long proxyMicros, int leaders, long leadersTickMicros) {
         public static final Load NONE = new Load(0, 0, 0, 0);

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class CommitDelayTest {
-    private final CommitDelay delay = new CommitDelay();
+class CommitTimesTest {
+    private final CommitTimes times = new CommitTimes();
 
     private long delayOf(long... commits) {
-        LongStream.of(commits).forEach(delay::onCommitted);
-        return delay.takeMicros();
+        LongStream.of(commits).forEach(times::onCommitted);
+        return times.takeMedian().delayMicros();
     }
 
     @Test
@@ -22,9 +22,9 @@ class CommitDelayTest {
     @Test
     void commitsThatMostlyWaitAreDelayedOnlyInTheirPeriod() {
         assertThat(delayOf(9_000, 2_000, 14_000, 12_000, 30_000)).isEqualTo(10_000);
-        assertThat(delay.hasCommits()).isFalse();
-        assertThat(delayOf()).isZero();
-        assertThat(delayOf(5_000)).isZero();
+        assertThat(times.takeMedian()).isNull();
+        times.onCommitted(5_000);
+        assertThat(times.takeMedian()).isEqualTo(new CommitTimes.Median(5_000, 0));
     }
 
     @Test
