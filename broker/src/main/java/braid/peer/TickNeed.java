@@ -75,7 +75,9 @@ final class TickNeed {
             nodesOfMachine = countNodesOfMachine();
             replicasOfMachine = replicas * nodesOfMachine / Math.max(COPIES, catalog.nodes());
         }
-        return BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0);
+        return Math.max(
+                BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0),
+                WideCluster.leastTickMicros(catalog.nodes(), host.cores()));
     }
 
     /** Ends a period, in which senders kept to this tick. */
