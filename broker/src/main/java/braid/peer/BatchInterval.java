@@ -2,7 +2,7 @@ package braid.peer;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
- * that leaves room for rounds that come late: where they are all the work, a loop may be 60% busy and a machine 50%, or 75% with one node. The less of its work
+ * that leaves room for rounds that come late: where they are all the work, a loop may be 60% busy and a machine 50%, or 60% with one node. The less of its work
  * they are, the busier it may be.
  *
  * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
@@ -30,9 +30,6 @@ final class BatchInterval {
 
     /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
     private static final double MACHINE_FULL_AT = 5.0 / 6;
-
-    /** The few threads of a lone node seldom want their cores at once, so it may fill them half as much again. */
-    private static final double WEIGHT_OF_A_LONE_NODE = 2.0 / 3;
 
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
@@ -78,12 +75,9 @@ final class BatchInterval {
         return Math.min(LONGEST_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
-    /**
-     * Returns how busy the cores of a node count as, if it has its machine to itself. What the host withholds is left out: among many
-     * machines some always lose much, and a longer tick for all gives them little of it back. See journal/where-the-time-goes.md.
-     */
-    static double busyIfAlone(double coresBusy, double withheld) {
-        return WEIGHT_OF_A_LONE_NODE * Math.max(0, coresBusy - withheld);
+    /** Returns how busy the cores of a node count as, if it has its machine to itself. Its few threads seldom want them at once, so it may fill them. */
+    static double busyIfAlone(double coresBusy) {
+        return MACHINE_FULL_AT * coresBusy;
     }
 
     /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */

@@ -127,7 +127,7 @@ final class TickNeed {
         double withheld = Math.max(0, machine.withheldCores()) / machine.cores();
         return nodesOfMachine > 1
                 ? Math.max(perCore, busy)
-                : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy), withheld);
+                : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy));
     }
 
     /** Returns how many nodes have this one's host name. */

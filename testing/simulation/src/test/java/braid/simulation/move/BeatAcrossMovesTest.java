@@ -41,7 +41,7 @@ class BeatAcrossMovesTest extends Story {
             followed.clear();
             reports.set(0);
             SimNode loaded = node(round % NODES);
-            loaded.node().context().rounds().onReport(NODES, new Load(150_000, 0));
+            loaded.node().context().rounds().onReport(NODES, new Load(150_000, 0, 0, 0));
             pass(1);
 
             assertThat(reports).hasValueBetween(1, 20 * NODES);
