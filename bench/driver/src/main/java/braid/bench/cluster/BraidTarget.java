@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,6 +72,7 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private final Set<Integer> removed = ConcurrentHashMap.newKeySet();
     private volatile boolean hasRemovedNodes;
     private HttpReader.@Nullable Form httpForm;
     private List<Address> httpServers = List.of();
@@ -235,10 +237,20 @@ public final class BraidTarget implements Target {
     @Override
     public void removeNodes(List<Integer> nodes) {
         hasRemovedNodes = true;
-        client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
-        for (int node : nodes) {
-            client.await(admin.remove(node));
-            owned().apply(WorkloadEvent.Step.KILL, node);
+        // The control client may know only nodes that are about to go.
+        BraidClient informed = connect(loops.control());
+        try {
+            List<Integer> left =
+                    nodes.stream().filter(node -> !removed.contains(node)).toList();
+            informed.await(
+                    Futures.all(left.stream().map(informed.admin()::drain).toList()));
+            for (int node : left) {
+                informed.await(informed.admin().remove(node));
+                removed.add(node);
+                owned().apply(WorkloadEvent.Step.KILL, node);
+            }
+        } finally {
+            informed.abort();
         }
     }
 
