@@ -101,9 +101,7 @@ final class TickNeed {
                 busy *= 2;
             }
             average = BatchInterval.smoothed(
-                    average > 0 ? average : tick,
-                    BatchInterval.needed(tick, loop, busy, forRounds / cores),
-                    tick);
+                    average > 0 ? average : tick, BatchInterval.needed(tick, loop, busy, forRounds / cores), tick);
         } else {
             average = 0;
         }

@@ -64,7 +64,8 @@ class BatchIntervalTest {
     void aNodeWithAMachineToItselfMayFillMoreOfItButNeverAll() {
         assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.6), 1)).isCloseTo(10_000, within(1.0));
         assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.8), 0.3)).isLessThan(10_000);
-        assertThat(next(10_000, (long) needed(10_000, 0.1, BatchInterval.busyIfAlone(0.98), 0.3))).isGreaterThan(10_000);
+        assertThat(next(10_000, (long) needed(10_000, 0.1, BatchInterval.busyIfAlone(0.98), 0.3)))
+                .isGreaterThan(10_000);
     }
 
     @Test
@@ -99,8 +100,12 @@ class BatchIntervalTest {
         Load quick = new Load(4_000, 0, 1, 2_000);
         Load slow = new Load(4_000, 0, 1, 20_000);
         Load follower = new Load(3_000, 0, 0, 0);
-        assertThat(Collections.nCopies(15, quick).stream().reduce(slow, Load::plus).suitingTickMicros()).isEqualTo(4_000);
-        assertThat(slow.plus(slow).plus(quick).plus(follower).suitingTickMicros()).isEqualTo(14_000);
+        assertThat(Collections.nCopies(15, quick).stream()
+                        .reduce(slow, Load::plus)
+                        .suitingTickMicros())
+                .isEqualTo(4_000);
+        assertThat(slow.plus(slow).plus(quick).plus(follower).suitingTickMicros())
+                .isEqualTo(14_000);
     }
 
     @Test

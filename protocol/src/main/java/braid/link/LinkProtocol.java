@@ -253,7 +253,11 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         public static final Load NONE = new Load(0, 0, 0, 0);
 
         public Load plus(Load other) {
-            return new Load(Math.max(tickMicros, other.tickMicros), proxyMicros + other.proxyMicros, leaders + other.leaders, leadersTickMicros + other.leadersTickMicros);
+            return new Load(
+                    Math.max(tickMicros, other.tickMicros),
+                    proxyMicros + other.proxyMicros,
+                    leaders + other.leaders,
+                    leadersTickMicros + other.leadersTickMicros);
         }
 
         /** Returns the tick that suits them all. Leaders count by their mean: among many machines, some are always slow. */
