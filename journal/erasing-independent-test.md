@@ -28,6 +28,8 @@ and read the table anew through the library, HTTP and Kafka's Java consumer, and
 
 The checks can fail. Told that a key was erased that was not, the program made 193 complaints. With the purge of the journal left out of `NodeCleaner`, one of three seeds (90000001) failed with "a file has its value".
 
+No test failed when a node kept its readers' pages. One in `ErasingAmidChangesTest` now does; it needs a slow reader, or no page stays. The drops of Kafka's cache and of HTTP's kept readers still have no such test.
+
 The simulated operator removes a destroyed node only in `ErasedPeople.verify`, after the cluster has healed and the main workload has been checked. Runs without erasures never get there.
 
 ## Times

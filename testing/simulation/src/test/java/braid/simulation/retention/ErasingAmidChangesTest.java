@@ -34,17 +34,20 @@ class ErasingAmidChangesTest extends Story {
     private Bytes erased = Bytes.utf8("ada");
 
     @Test
-    void aNewReaderGetsNoValueFromThePagesOfOneThatStays() {
+    void aNewReaderGetsNoValueFromThePagesThatWaitForASlowOne() {
         startWith(3, TableRetention.DEFAULT);
-        Reader staying = open(through(Start.earliest()));
-        put("bob", "first");
-        put("ada", SECRET);
-        ReadOptions afterFirst = through(Start.after(changesOf(staying).get(0).cursor()));
-        assertThat(changesOf(open(afterFirst))).extracting(Change::isDelete).containsExactly(false);
+        Reader quick = open(through(Start.earliest()));
+        open(through(Start.earliest()).bufferBytes(4_096));
+        writeHistory();
+        List<Change> all = changesOf(quick);
+        ReadOptions lastTwo = through(Start.after(all.get(all.size() - 3).cursor()));
+        assertThat(changesOf(open(lastTwo))).extracting(Change::isDelete).containsExactly(false, false);
 
         erase(TABLE);
+        pass(1);
+        assertThat(changesOf(open(lastTwo))).extracting(Change::isDelete).containsExactly(true, false);
         awaitErased();
-        assertThat(changesOf(open(afterFirst))).extracting(Change::isDelete).containsExactly(true);
+        assertThat(changesOf(open(lastTwo))).extracting(Change::isDelete).containsExactly(true, false);
     }
 
     @ParameterizedTest
