@@ -35,7 +35,7 @@ Each fix of the product has a scenario, and those marked * were seen to fail wit
 | 89001555 | A successor that had just been found elected a leader between the preview and the command, which was rightly refused. | The rig previews again. |
 | 89001080 | Two restores of one backup gave a number to two shards. The writer knew the first, and wrote a slot in which it had lost nothing. | **The check is looser** for just that case. The word stays owed for the lost slots. Pausing a session that finds a new beginning was tried first, and did not help: it had been opened ahead. |
 | 89001696 | The same reuse after a rollback that nobody names. A good write failed as invalid. | It gets `MOVED` (`WritersAcrossMovesTest`). |
-| 89021149 | After all clocks had gone back twice, a start by time was refused for a minute, because too few clocks agreed. No answer was wrong. | Not traced to the end. |
+| 89021149 | After all clocks had gone back twice, a start by time was refused for a minute, because too few clocks agreed. No answer was wrong. | It has the message of 89202045 below. |
 
 Seeds from 88100000 ran on 9a7c0656, and those from 89000000 and 89020000 on 44ceba3c.
 
@@ -81,4 +81,5 @@ These ran on ff87bab8, from 89200000.
 | --- | --- | --- |
 | 89200179, 89200572 | Each retired shard began an erasure's purge anew, and a line of them takes minutes. | A replica that goes after the purge is done does not (`ErasedKeysTest`*). |
 | 89200789 | A needless notice of removed changes, without moves. Two streams' horizons had the same end of a stamp, which looks like the floor of a trim's note. | Open. It has the symptom of `NeedlessNoticesTest`, and the check still fails on such a seed. |
+| 89202045 | Four clocks had been set right, and the fifth stayed days behind, so their leap was not believed. A start by time between the two was refused for as long. It needs no move. | A listed limit (`LaggingClockTest`). The check still fails on such a seed. |
 | 89201432 | A torn write beside a damaged disk, which is a listed limit. The rig put back a copy of that disk from before the shard began. | It then tries later copies. |
