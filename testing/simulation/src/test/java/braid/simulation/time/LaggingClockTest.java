@@ -22,7 +22,8 @@ class LaggingClockTest extends Story {
         node(1).setClockOffset(Duration.ZERO);
         pass(10);
 
-        var opening = cluster.operator.openReader(ReadOptions.feed("orders").from(Start.at(World.START.plusSeconds(15))));
+        var opening =
+                cluster.operator.openReader(ReadOptions.feed("orders").from(Start.at(World.START.plusSeconds(15))));
         pass(20);
 
         assertThat(opening).as(SYMPTOM).isCompleted();
