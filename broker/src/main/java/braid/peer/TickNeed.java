@@ -4,6 +4,7 @@ import braid.catalog.Catalog;
 import braid.host.Host;
 import braid.host.Host.CpuTime;
 import braid.host.Host.MachineLoad;
+import braid.link.LinkProtocol.Load;
 import braid.link.Links;
 
 /** Measures this node's work, and works out which tick it needs by the rule of {@link BatchInterval}. */
@@ -20,6 +21,7 @@ final class TickNeed {
     private final Catalog catalog;
     private final Links links;
     private final int self;
+    private final CommitTimes commits = new CommitTimes();
     private CpuTime used;
     private int coldPeriodsLeft;
 
@@ -30,9 +32,11 @@ final class TickNeed {
 
     private long entries;
     private long batches;
-    private long commits;
-    private long commitMicros;
     private double average;
+
+    /** The tick wanted for commits, or 0 if this is no busy leader. */
+    private double averageForCommits;
+
     private boolean hasWork;
 
     TickNeed(Host host, Catalog catalog, Links links, int self) {
@@ -51,8 +55,7 @@ final class TickNeed {
     }
 
     void onCommitted(long tookMicros) {
-        commits++;
-        commitMicros += tookMicros;
+        commits.onCommitted(tookMicros);
     }
 
     /** Returns whether the last period had about a message's worth of work in each tick. */
@@ -60,9 +63,10 @@ final class TickNeed {
         return average > 0;
     }
 
-    /** Returns the tick that this node needs, or 0 if it has had no changes to handle. */
-    long micros() {
-        return hasWork ? Math.max((long) average, reserveMicros()) : 0;
+    /** Returns this node's load, in which it needs no tick if it has had no changes to handle. */
+    Load load(long proxyMicros) {
+        long tick = hasWork ? Math.max((long) average, reserveMicros()) : 0;
+        return new Load(tick, proxyMicros, averageForCommits > 0 ? 1 : 0, (long) averageForCommits);
     }
 
     long reserveMicros() {
@@ -71,7 +75,9 @@ final class TickNeed {
             nodesOfMachine = countNodesOfMachine();
             replicasOfMachine = replicas * nodesOfMachine / Math.max(COPIES, catalog.nodes());
         }
-        return BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0);
+        return Math.max(
+                BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0),
+                WideCluster.leastTickMicros(catalog.nodes(), host.cores()));
     }
 
     /** Ends a period, in which senders kept to this tick. */
@@ -94,20 +100,19 @@ final class TickNeed {
                 loop *= 2;
                 busy *= 2;
             }
-            double commit = (double) commitMicros / Math.max(1, commits);
             average = BatchInterval.smoothed(
-                    average > 0 ? average : tick,
-                    BatchInterval.needed(tick, loop, busy, forRounds / cores, commit),
-                    tick);
+                    average > 0 ? average : tick, BatchInterval.needed(tick, loop, busy, forRounds / cores), tick);
         } else {
             average = 0;
         }
+        CommitTimes.Median commit = commits.takeMedian();
+        averageForCommits = hasRounds && commit != null
+                ? BatchInterval.smoothed(averageForCommits, BatchInterval.wantedFor(commit, round), tick)
+                : 0;
         hasWork = hasRounds || batches > 0;
         coldPeriodsLeft = Math.max(0, coldPeriodsLeft - (hasWork ? 1 : 0));
         entries = 0;
         batches = 0;
-        commits = 0;
-        commitMicros = 0;
     }
 
     /** No tick relieves a machine of other programs. So it counts only as far as all nodes, and clients as busy as they, could fill it. */
@@ -120,7 +125,7 @@ final class TickNeed {
         double withheld = Math.max(0, machine.withheldCores()) / machine.cores();
         return nodesOfMachine > 1
                 ? Math.max(perCore, busy)
-                : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy), withheld);
+                : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy));
     }
 
     /** Returns how many nodes have this one's host name. */
