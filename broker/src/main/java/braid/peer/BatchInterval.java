@@ -2,11 +2,13 @@ package braid.peer;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
- * that leaves room for rounds that come late: where they are all the work, a loop may be 60% busy and a machine 50%, or 75% with one node. The less of its work
+ * that leaves room for rounds that come late: where they are all the work, a loop may be 60% busy and a machine 50%, or 60% with one node. The less of its work
  * they are, the busier it may be.
  *
  * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
  * moves those limits. See journal/measured-tick.md.
+ *
+ * <p>A thread that is kept from its core looks idle. That shows in the commits instead, so leaders also want a tick for those. See journal/withheld-cores.md.
  */
 final class BatchInterval {
     /** With less, several leaders would seldom propose within one tick, and mergers would have to ask them to close. */
@@ -29,14 +31,17 @@ final class BatchInterval {
     /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
     private static final double MACHINE_FULL_AT = 5.0 / 6;
 
-    /** The few threads of a lone node seldom want their cores at once, so it may fill them half as much again. */
-    private static final double WEIGHT_OF_A_LONE_NODE = 2.0 / 3;
-
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
 
     /** A leader that takes longer than so many ticks to commit is behind, or is given too little time to run. */
     private static final int TICKS_FOR_A_COMMIT = 4;
+
+    /** Where threads wait for cores, each round delays the others. A round has about three times as many such waits as its commit. */
+    private static final int DELAYS_IN_A_TICK = 3;
+
+    /** Rounds that take less than one part in so many of a core are not what threads wait for. */
+    private static final int LEAST_PART_OF_A_CORE = 8;
 
     /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
     private static final long RESERVE_MICROS_A_REPLICA = 40;
@@ -57,20 +62,22 @@ final class BatchInterval {
      * @param loopBusy the share of its time that the loop works
      * @param coresBusy the same of the cores that the node may use
      * @param roundsPart the part of the node's work that rounds make
-     * @param commitMicros how long its entries took on average
      */
-    static double needed(long tick, double loopBusy, double coresBusy, double roundsPart, double commitMicros) {
+    static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
         double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
         double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
-        return Math.min(LONGEST_MICROS, Math.max(tick * busy * room, commitMicros / TICKS_FOR_A_COMMIT));
+        return Math.min(LONGEST_MICROS, tick * busy * room);
     }
 
-    /**
-     * Returns how busy the cores of a node count as, if it has its machine to itself. What the host withholds is left out: among many
-     * machines some always lose much, and a longer tick for all gives them little of it back. See journal/where-the-time-goes.md.
-     */
-    static double busyIfAlone(double coresBusy, double withheld) {
-        return WEIGHT_OF_A_LONE_NODE * Math.max(0, coresBusy - withheld);
+    /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */
+    static double wantedFor(CommitTimes.Median commit, long roundMicros) {
+        long forDelay = Math.min(DELAYS_IN_A_TICK * commit.delayMicros(), LEAST_PART_OF_A_CORE * roundMicros);
+        return Math.min(LONGEST_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
+    }
+
+    /** Returns how busy the cores of a node count as, if it has its machine to itself. Its few threads seldom want them at once, so it may fill them. */
+    static double busyIfAlone(double coresBusy) {
+        return MACHINE_FULL_AT * coresBusy;
     }
 
     /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
