@@ -47,3 +47,5 @@ Heap dumps of `AllLimitsTest`'s nodes, at 149 and 164 MB live, showed these hold
 | The bounds at which a leader cuts its blocks, kept up to three times | 8 to 9, of over 40 possible | A shard with over 65,536 uses none. |
 | The keys of the history's caches, which outlive their readers and were not counted | 4, of 64 possible | They count. |
 | Kafka's buffer for decompressing | 8 | It is made at the first compressed batch. |
+
+One run afterwards had at most 135 MB live, where two before had 138 and 164. The peak depends on which node merges most streams. Running out of memory was not reproduced, before or after.
