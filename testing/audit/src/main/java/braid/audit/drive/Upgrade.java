@@ -28,7 +28,8 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
         }
         nodes.parallelStream().forEach(cluster::start);
         String java = ProcessHandle.current().info().command().orElseThrow();
-        ProcessBuilder command = new ProcessBuilder(java, "-jar", jar.toString(), "cluster", "init", "--server", cluster.address(0));
+        ProcessBuilder command =
+                new ProcessBuilder(java, "-jar", jar.toString(), "cluster", "init", "--server", cluster.address(0));
         command.environment().putAll(scene.login.environment());
         Process init = command.inheritIO().start();
         HttpClients http = new HttpClients(scene);
