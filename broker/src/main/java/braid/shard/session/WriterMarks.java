@@ -115,7 +115,19 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         return shard.close(Stamps.NONE).thenApply(closed -> held(require(epoch)));
     }
 
+    /** A deposed leader may lack the claim or a checkpoint, so only one that has committed an entry since says that they are lost. */
     CompletableFuture<Long> save(SaveCheckpoint request) {
+        try {
+            return store(request);
+        } catch (BraidException refusal) {
+            if (refusal.code() != ErrorCode.WRITER_FORGOTTEN) {
+                throw refusal;
+            }
+            return shard.close(Stamps.NONE).thenCompose(closed -> store(request));
+        }
+    }
+
+    private CompletableFuture<Long> store(SaveCheckpoint request) {
         Claim claim = require(request.epoch());
         Saved last = saved();
         boolean isFirst = last == null || last.epoch != request.epoch();

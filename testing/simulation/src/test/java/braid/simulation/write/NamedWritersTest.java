@@ -1,5 +1,6 @@
 package braid.simulation.write;
 
+import braid.shard.session.WriterNameProtocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -304,6 +305,23 @@ class NamedWritersTest extends Story {
         assertThat(errorOf(request, first + "\n" + first.replace('1', '2'))).isNull();
 
         assertThat(saved()).containsExactly(1, 2);
+    }
+
+    @Test
+    void aDeposedLeaderDoesNotCallANewEpochForgotten() {
+        start(3, 1, 20, 1);
+        SimNode deposed = leaderOf(0);
+        deposed.host.pause();
+        cutFromPeers(deposed);
+        var save = new SaveCheckpoint("outbox", open().epoch(), 1, new Checkpoint(position(1), Bytes.EMPTY));
+
+        var answer = deposed.node().context().leaders().callOnce(new WriterNameProtocol.StoreCheckpoint(0, save));
+        deposed.host.resume();
+        await(answer::isDone);
+
+        assertThat(answer.handle((done, error) -> Futures.isRefusal(error, ErrorCode.WRITER_FORGOTTEN)))
+                .isCompletedWithValue(false);
+        network.heal();
     }
 
     private CompletableFuture<?> recut(int parts) {
