@@ -1,6 +1,5 @@
 package braid.simulation.write;
 
-import braid.shard.session.WriterNameProtocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -20,6 +19,7 @@ import braid.protocol.NamedWriterProtocol.OpenWriter;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.shard.ShardProtocol;
+import braid.shard.session.WriterNameProtocol;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimHttp;
