@@ -2,7 +2,7 @@ package braid.peer;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
- * that leaves room for rounds that come late: where they are all the work, a loop may be 60% busy and a machine 50%, or 60% with one node. The less of its work
+ * that leaves room for rounds that come late: where they are all the work, a loop may be 75% busy and a machine 50%, or 60% with one node. The less of its work
  * they are, the busier it may be.
  *
  * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
@@ -26,7 +26,10 @@ final class BatchInterval {
     static final long ENTRY_MICROS = 150;
 
     /** The time that a loop keeps free, as a part of that of its rounds. */
-    private static final double ROOM_FOR_ROUNDS = 2.0 / 3;
+    private static final double ROOM_OF_A_LOOP = 1.0 / 3;
+
+    /** The same for a machine. */
+    private static final double ROOM_OF_A_MACHINE = 2.0 / 3;
 
     /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
     private static final double MACHINE_FULL_AT = 5.0 / 6;
@@ -64,9 +67,13 @@ final class BatchInterval {
      * @param roundsPart the part of the node's work that rounds make
      */
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
-        double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
-        double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
-        return Math.min(LONGEST_MICROS, tick * busy * room);
+        double loop = withRoom(loopBusy, ROOM_OF_A_LOOP, roundsPart);
+        double machine = withRoom(coresBusy / MACHINE_FULL_AT, ROOM_OF_A_MACHINE, roundsPart);
+        return Math.min(LONGEST_MICROS, tick * Math.max(loop, machine));
+    }
+
+    private static double withRoom(double busy, double room, double roundsPart) {
+        return busy * Math.min(1 + room * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
     }
 
     /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */

@@ -49,10 +49,10 @@ class BatchIntervalTest {
     }
 
     @Test
-    void aTickHasRoomForItsRoundAndTwoThirdsMoreBesideTheOtherWork() {
-        assertThat(new Node(2_000).settle(0, 3_000)).isBetween(4_500L, 6_000L);
-        assertThat(new Node(20_000).settle(0, 3_000)).isBetween(4_500L, 6_000L);
-        assertThat(new Node(2_000).settle(0.5, 3_000)).isBetween(8_000L, 12_500L);
+    void aTickHasRoomForItsRoundAndAThirdMoreBesideTheOtherWork() {
+        assertThat(new Node(2_000).settle(0, 3_000)).isBetween(3_500L, 5_000L);
+        assertThat(new Node(20_000).settle(0, 3_000)).isBetween(3_500L, 5_000L);
+        assertThat(new Node(2_000).settle(0.5, 3_000)).isBetween(6_500L, 10_000L);
     }
 
     @Test
