@@ -28,8 +28,11 @@ final class BatchInterval {
     /** The time that a loop keeps free, as a part of that of its rounds. */
     private static final double ROOM_OF_A_LOOP = 1.0 / 3;
 
-    /** The same for a machine. */
-    private static final double ROOM_OF_A_MACHINE = 2.0 / 3;
+    /** The same for a machine, and for a loop that is full, which may have far more to do than it shows. */
+    private static final double MOST_ROOM = 2.0 / 3;
+
+    /** From here on a loop's room grows toward that. */
+    private static final double LOOP_FILLS_FROM = 0.75;
 
     /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
     private static final double MACHINE_FULL_AT = 5.0 / 6;
@@ -67,8 +70,9 @@ final class BatchInterval {
      * @param roundsPart the part of the node's work that rounds make
      */
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
-        double loop = withRoom(loopBusy, ROOM_OF_A_LOOP, roundsPart);
-        double machine = withRoom(coresBusy / MACHINE_FULL_AT, ROOM_OF_A_MACHINE, roundsPart);
+        double fullness = Math.max(0, Math.min(1, loopBusy) - LOOP_FILLS_FROM) / (1 - LOOP_FILLS_FROM);
+        double loop = withRoom(loopBusy, ROOM_OF_A_LOOP + fullness * (MOST_ROOM - ROOM_OF_A_LOOP), roundsPart);
+        double machine = withRoom(coresBusy / MACHINE_FULL_AT, MOST_ROOM, roundsPart);
         return Math.min(LONGEST_MICROS, tick * Math.max(loop, machine));
     }
 
