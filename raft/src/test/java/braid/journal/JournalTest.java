@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,22 @@ class JournalTest {
         restart();
 
         assertThat(journal.endedInDoubt()).isFalse();
+    }
+
+    @Test
+    void aPurgeIsDoneOnceItsOwnFilesAreBlankThoughAnotherHasBegun() throws IOException {
+        save("secret");
+        BooleanSupplier isDone = journal.purgeAll();
+        world.runUntil(() -> journal.releaseWanted() > 1);
+        assertThat(SegmentFile.open(disk, "journal-0").readAll().text()).contains("secret");
+        assertThat(isDone.getAsBoolean()).isFalse();
+        journal.releaseBefore(journal.releaseWanted());
+        world.runFor(Duration.ofSeconds(1));
+
+        journal.purge();
+
+        assertThat(isDone.getAsBoolean()).isTrue();
+        assertThat(SegmentFile.open(disk, "journal-0").readAll().text()).doesNotContain("secret");
     }
 
     @Test
