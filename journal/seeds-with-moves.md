@@ -83,6 +83,6 @@ These ran on ff87bab8, from 89200000.
 | 89200789 | A needless notice of removed changes, without moves. Two streams' horizons had the same end of a stamp, which looks like the floor of a trim's note. | Open. It has the symptom of `NeedlessNoticesTest`, and the check still fails on such a seed. |
 | 89202045 | Four clocks had been set right, and the fifth stayed days behind, so their leap was not believed. A start by time between the two was refused for as long. It needs no move. | A listed limit (`LaggingClockTest`). The check still fails on such a seed. |
 | 89202733, 89202867 | Idle successors held up an erasure. | They pass with the mended cleanup, which that commit lacked. |
-| 89202445, 89202585 | One node took about a minute to clear its journal for an erasure, and finished just too late. The first has no moves. | Open, and not traced further. |
+| 89202445, 89202585 | One node took about a minute to clear its journal for an erasure, and finished just too late. The first has no moves. | It waited for retention's later purges too. That commit lacked the fix ([the trace](seeds-of-070.md)). |
 | 91000082 with `--moves`, from an independent test | A deposed leader lacked a new claim, and refused a checkpoint with `WRITER_FORGOTTEN`. It needs no move. | It commits an entry before it says so (`NamedWritersTest`). |
 | 89201432 | A torn write beside a damaged disk, which is a listed limit. The rig put back a copy of that disk from before the shard began. | It then tries later copies. |
