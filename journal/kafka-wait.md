@@ -93,7 +93,7 @@ The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsy
 
 ## A cold consumer
 
-[An independent record](independent-record.md) saw a new Java consumer wait 1.1 to 3.9 s on a new cluster. No timer or lost message is behind that. Both sides are cold, and opening takes many steps in a row.
+[An independent record](independent-record.md) saw a new Java consumer wait 1.1 to 3.9 s on a new cluster. Both sides are cold, and opening takes many steps in a row.
 
 | On three shared cores | The client | The node |
 | --- | --- | --- |
@@ -102,6 +102,10 @@ The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsy
 
 So on a starved machine most of it is Braid's. A partition that is behind had its offset claimed and found, its end found, its age searched for and its reader opened, one after the other.
 The end and the age only decide its turn for a place, so they are now skipped while one is free. With 10 ms on each hop of the simulation, the first records take 0.45 s instead of 0.65.
+
+**That does not mend it on a starved machine.** In four runs of the record with this change, on three cores and with a load of about 100 around them, the longest of the first fetches took 1.4, 0.6, 1.2 and 0.8 s, and one run missed its second.
+Two of them were traced. No hold ran out. In the slower one the claims took 1.4 s, the search for the offset 0.3 to 0.5, opening the reader 0.1 to 0.2, and its first page 0.1 to 0.2. The claims were not traced further.
+The library's writes took up to 0.25 to 0.45 s in those clusters' calm spans, so each step costs about what any other request does there.
 
 [Kafka's classes in the archive](../experiments/kafka-classes/README.md) took the node's part on idle nodes from 0.23 to 0.32 s down to 0.15 to 0.22, which did not pay for a slower installation.
 
