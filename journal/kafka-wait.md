@@ -105,7 +105,7 @@ The end and the age only decide its turn for a place, so they are now skipped wh
 
 **That does not mend it on a starved machine.** In four runs of the record with this change, on three cores and with a load of about 100 around them, the longest of the first fetches took 1.4, 0.6, 1.2 and 0.8 s, and one run missed its second.
 Two of them were traced. No hold ran out. In the slower one the claims took 1.4 s, the search for the offset 0.3 to 0.5, opening the reader 0.1 to 0.2, and its first page 0.1 to 0.2. The claims were not traced further.
-The library's writes took up to 0.25 to 0.45 s in those clusters' calm spans, so each step costs about what any other request does there.
+The library's writes took up to 0.25 to 0.73 s in those clusters' calm spans, so each step costs about what any other request does there.
 
 [Kafka's classes in the archive](../experiments/kafka-classes/README.md) took the node's part on idle nodes from 0.23 to 0.32 s down to 0.15 to 0.22, which did not pay for a slower installation.
 
