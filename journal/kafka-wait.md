@@ -1,6 +1,6 @@
 # The wait through Kafka
 
-The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was halved.
+The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was about halved in single runs. The released code was not timed, and 0.6.1 was not run beside it.
 
 All figures are from three nodes and their clients on one machine of 32 cores that ran nothing else, with one disk. Every delivery was checked. Times are p50 / p99 in ms.
 
@@ -81,6 +81,19 @@ Each node's loop is 72 to 81% busy, so every hop queues, and the tick cannot fal
 
 Each frontend asks 4,000 questions a second for only 8 consumers, and each question passes a node's loop up to five times.
 
+### Every run with the wider window
+
+These are of variants before the fields by hand, so none is of the released code. Four of the seven runs on hashed tables had a pause in the generator's collector, whose cause was not found.
+
+| Variant | Wait | The generator's collector, ms |
+| --- | --- | --- |
+| Prompt parts | 29.6 / 47.6 | 14 |
+| The quicker question, which is nearest to the release | 28.9 / 88.6 | 72 |
+| Both, with a profiler | 33.8 / 958.5 | 860 |
+| The patch's window of 64, prompt parts and three open rounds | 42.0 / 1,056.8 | 986 |
+| Both, and a round every 6 ms; with syncs that do not wait | 32.4 / 85.5; 30.7 / 50.7 | 92; 12 |
+| Both, on a pinned topic, with a profiler | 20.4 / 40.4 | 17 |
+
 ## Sixty teams
 
 ```
@@ -89,7 +102,7 @@ bench/kafka/run $K --braid-door both --kafka producer.linger.ms=5 --kafka consum
 
 On hashed tables, after 16 s of warm-up, the wait was 586 / 4,620, on 8.0 + 18.9 cores. The machine is full: no loop of a node got half a core, and a commit took 7.6 / 35. The clients take half as much again as against Kafka.
 The likely reasons are three headers on each record, which the checker needs, and LZ4; they were not timed apart. The frontends' threads spent 22% on compressing and 19% on encoding.
-The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsync. With 32 partitions, 0.6.1 once had 2,490 / 9,699.
+Sixty teams on a pinned topic, which is what Apache Kafka's rows have, were not run. The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsync. With 32 partitions, 0.6.1 once had 2,490 / 9,699.
 
 ## A cold consumer
 
