@@ -14,6 +14,8 @@ needed = tick x busy x (1 + 2/3 part), but no more than makes rounds a sixteenth
 Where rounds are all the work, a loop rests at 60% and a machine at 50%. A full loop lengthens the tick by up to two thirds in each period. Answers carry the tick, so a busy writer follows within a round.
 Silence leaves it as it is. Each replica on a machine adds 68 µs to the least tick, and a node's first 3 s of work count double. A node that has [its machine to itself](where-the-time-goes.md) may fill more of it.
 
+[Later](withheld-cores.md) the loop's limit rose to 75%, a lone node's machine was counted as it is, and commits came to count by their delay and by the leaders' mean.
+
 | Option | Verdict |
 | --- | --- |
 | A fixed 4 ms | Right for three nodes on this machine. 48 nodes on it fell behind with ticks of 6 to 14 ms in turn: a p99 of 389 ms, on 17.5 cores. |
