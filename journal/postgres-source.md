@@ -65,18 +65,23 @@ and a database that is down must not hold them up. It is not among the `problems
 
 Two faults were put in, and a test failed for each: a sweep's positions without the epoch, and progress that claims 1.5 s too much. No test was shown to fail for leaving out the closing of the shards alone.
 
+The three faults of the trial with Debezium each have a test through a source: a dead capture in `SourceCommandsTest`, and an added column and a large row in `SourceTablesTest`.
+`ManySourcesTest` compares every key's history in eight databases with one table, and twice kills the node that has the most sources.
+Of `RivalWritersTest`'s 20 seeds, 6 have moves, 4 have a loss, and seed 14 has both. Seeds 61000 to 61039 passed with moves forced on, and 12 of them had both (7197fa73).
+
 ## Figures
 
-[Performance](../docs/performance.md#from-postgresql) has them; they are of 6353257c, and the machine's CPUs waited 1.0 to 1.6 s for their host in each run of 135 s.
+The first figures were of 6353257c, and the machine's CPUs waited 1.0 to 1.6 s for their host in each run of 135 s.
 The p99 of 9.0 to 9.5 ms meets the goal of 25 ms. The p99.9 was 13 to 14 ms, and the longest waits 59, 23 and 31 ms.
 
 The backlog drained at 93%, 117% and 94% of `pg_recvlogical`'s rate. The two are timed a little differently, since Braid's start is left out, and `pg_recvlogical` goes first.
-Both rates being alike suggests that the server's one decoding process is the limit; that was not profiled. Nothing was tuned.
+Both rates being alike suggests that the server's one decoding process is the limit; that was a wrong guess.
 
-Debezium into Kafka was not run beside it. The 929 ms above came from another machine and load, so it is no fair comparison.
+[The comparison with Debezium](postgres-beside-debezium.md) has the profile and later figures. The 929 ms above came from another machine and load, so it is no fair comparison.
 
 ## What stands
 
 - A `TRUNCATE`, a drop and a repair hold the source's other tables up for a scan of the table. With several sources in one table, each scans all rows.
 - `group skip --dead-letters` and salvage write with the ordinary limit, so they refuse a change of over 1 MiB.
 - Placement is tested on real nodes only. The simulation covers the named writer under it.
+- The example `PostgresMirror` stops, aloud, at a column that its own database lacks. The source and other readers go on.
