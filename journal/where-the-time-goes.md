@@ -250,3 +250,51 @@ The stages are from quiet runs of the two series before, since the benchmark did
   The slowest 1% lose most in the first and last stages, which run in the benchmark's process.
 - **15 ms on 48.** A round of 16 replica sets costs about 100 ms of CPU at a tick of 8 ms, so half the machine allows a tick of 8 to 10 ms. Two logs with the optimising compiler had 8.2 / 20.7 ms on 6.3 cores, in one run.
 - **The host,** in a third of all runs. With 9 cores withheld, the median is three times as long.
+
+## The fourth table
+
+This is `53ab0899` with default settings on separate servers of two cores, in the runs of [that entry](at-scale.md). Every delivery was right. The pool gave at most 500 machines, so **384 servers stand for the full size of 900 or more**.
+
+| | 48 servers, six teams, the median run of three | 384 servers, four teams |
+| --- | --- | --- |
+| Writes a second; partitions | 150,000; 40,000 | 3,000,000; 1,000,000 |
+| Warm-up + measured, s | 20 + 15 | 45 + 25 |
+| **Wait p50 / p99, ms** | **34 / 97** | **68 / 872** |
+| **The limit:** four bare hops and a sync, on the 48 | **7.8 / 59** | The same |
+| Times the limit | 4.4 / 1.6 | 8.7 / 15 |
+| Server cores in use; withheld cores, with the clients' | 11; 15 of 136 | 136; 108 of 928 |
+
+Each stage is given in ms as p50 / p99 / mean in the slowest 1%, and then as the p99 of the median, the 90% and the last machine.
+
+| Until | 48: all | By machine | Share of the slowest | 384: all | By machine | Share of the slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| The last proxy, with the ticks | 17.3 / 47 / 44 | 47 / 49 / 49 | 27% | 42.7 / 402 / 637 | 312 / 753 / 4,460 | 31% |
+| The leader | 4.2 / 17 / 10 | 11 / 19 / 26 | 0 | 5.9 / 24 / 21 | 21 / 30 / 166 | 0 |
+| Gathered | 0.3 / 11 / 2.8 | 11 / 13 / 27 | 2% | 1.8 / 14 / 15 | 13 / 15 / 192 | 0 |
+| Encoded | 0.2 / 1.5 / 1.4 | 0.6 / 5.2 / 6.3 | 1% | 0.5 / 14 / 51 | 2.7 / 18 / 274 | 0 |
+| Committed and applied | 5.2 / 27 / 25 | 13 / 49 / 56 | 24% | 6.5 / 57 / 380 | 16 / 68 / 2,396 | 10% |
+| Merged | 0.2 / 17 / 20 | 13 / 41 / 46 | 22% | 1.6 / 71 / **2,145** | 18 / 74 / **11,048** | **47%** |
+| The relay | 0 / 2.4 / 7.3 | 0.3 / 19 / 24 | 3% | 0 / 13 / 123 | 1.8 / 71 / 7,159 | 3% |
+| Sent | 0 / 0.5 / 2.1 | 0.2 / 6.8 / 12 | 0 | 0 / 0.8 / 676 | 0.3 / 3.5 / 12,873 | 7% |
+| The worker | 1.9 / 35 / 21 | 18 / 65 / 65 | 21% | 2.9 / 62 / 105 | 23 / 82 / 464 | 2% |
+
+The servers' own accounts of the large run were lost, so the 240 one-core servers of `cbbd5091`, at 750,000 a second, stand in for them.
+
+| % of a machine's cores, median / 90% machine | 48 servers | Their 10 clients | 240 servers | The 32 clients of 384 |
+| --- | --- | --- | --- | --- |
+| Computing | 8 / 14 | 7 / 10 | 16 / 23 | 25 / 29 |
+| System calls | 3 / 5 | 3 / 5 | 4 / 5 | 4 / 5 |
+| Sending, outside the process | 8 / 15 | 9 / 13 | 22 / 29 | 12 / 14 |
+| Waiting for the host | 5 / 19 | 10 / 60 | 3 / 10 | 14 / 32 |
+| Idle, waiting for the tick or for another machine | 75 / 89 | 73 / 86 | 53 / 73 | 46 / 58 |
+| Share of the time in which the disk was busy | 8 / 15 | 0 | 4 / 7 | 0 |
+
+### Why the last were last
+
+- **On 48, slower machines.** Two servers lost 39 and 50% to their hosts, and had 18 and 10% idle. The first held up a quarter of the slowest, and the client that lost 60% held up 15%. Collectors explain 2 ms of 134.
+- **On 384, one machine.** It held up 46% of the slowest as a leader and merger, and was up to 11 s behind. No fault was caused. Whether it was slower or had more work is not known.
+
+### What stands in the way
+
+- **Of the median: the tick,** which is half of it on 48 and two thirds on 384. The fullest machine sets it for all, while the median one is three quarters idle. A tick of 5 to 7 ms gave a median of 17 on other hosts, and a longer tail.
+- **Of the tail and the ceiling: a leader keeps its work while its machine is full.** Only a third of the nodes lead, and nothing places leaders or mergers by load.
