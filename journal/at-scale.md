@@ -50,7 +50,7 @@ Runs of 20 + 15 s, in turn. Each cell is p50 / p99 in ms. The target was 10 / 20
 | | With a tick of 20 ms | 28 / 85, 31 / 81 | 13 |
 | | With moves | 22 / 107, 26 / 133, 24 / 121 | 18 to 19 |
 | C | 0.6.1 | 31 / 55, 31 / 58, 34 / 77 | 9 to 10 |
-| | `4e258cd9`, with the same tick | 17 / 71, 17 / 113, 16 / 84 | 15 to 17 |
+| | `4e258cd9`, with the tick of `9a7c0656` | 17 / 71, 17 / 113, 16 / 84 | 15 to 17 |
 | | `bd84e15a`, a tick by the commits' delay | 18 / 48, 16 / 93, 17 / 121 | 16 |
 | E | 0.6.1 | 40 / 117, 36 / 85, 39 / 86 | 11 to 13 |
 | | **`53ab0899`, where a full machine lengthens the tick** | **34 / 97, 38 / 110, 36 / 93** | 11 to 12 |
