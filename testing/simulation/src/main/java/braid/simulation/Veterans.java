@@ -59,7 +59,6 @@ final class Veterans {
     private final Table pinned;
     private final BiConsumer<String, Boolean> onAnswer;
     private final List<Veteran> all = new ArrayList<>();
-    private final Set<ShardRange> everOpen = new LinkedHashSet<>();
     private int writes;
 
     /** The text of the last write's error, if the library gave one. */
@@ -126,17 +125,8 @@ final class Veterans {
                 .shardMap();
     }
 
-    /** Two restores of one backup can give a number to two shards. A writer that knows the first owes its word in the slots that it knows. */
-    private boolean mayTakeForOtherShard(Place written, Place lost) {
-        return everOpen.stream()
-                .anyMatch(range -> range.shard() == written.shard.shard()
-                        && range.contains(written.slot)
-                        && !range.contains(lost.slot));
-    }
-
     private Place placeOf(Table table, String key) {
         ShardMap map = presentShards();
-        everOpen.addAll(map.ranges());
         long slot = table.slotOf(table.partitionOf(Bytes.utf8(key)));
         return new Place(requireNonNull(map.range(map.now().shardAt(slot))), slot);
     }
@@ -229,12 +219,7 @@ final class Veterans {
             Outcome outcome = way.write(table, key);
             onAnswer.accept(key, outcome == Outcome.SAVED);
             if (outcome == Outcome.SAVED) {
-                check(
-                        untold.stream().allMatch(each -> mayTakeForOtherShard(place, requireNonNull(lost.get(each)))),
-                        "A writer was not told that its write was lost",
-                        kind,
-                        untold,
-                        key);
+                check(untold.isEmpty(), "A writer was not told that its write was lost", kind, untold, key);
                 acknowledged.put(key, place);
                 doubtful.remove(place.shard);
                 toldIn.getOrDefault(place.shard, new ArrayList<>()).add(place.shard);
