@@ -33,7 +33,7 @@ Each fix of the product has a scenario, and those marked * were seen to fail wit
 | 89000370, 89001070, 89001215 | One error stood for the losses of several merged shards, and named only the first. | It names all (`WritersAcrossMovesTest`). |
 | 89021500, 89021655 | A successor's untold loss went back to all slots of the lost shard when it moved, so its sibling told it twice. | It keeps only its own slots (the same class). |
 | 89001555 | A successor that had just been found elected a leader between the preview and the command, which was rightly refused. | The rig previews again. |
-| 89001080 | Two restores of one backup gave a number to two shards. The writer knew the first, and wrote a slot in which it had lost nothing. | **The check is looser** for just that case. The word stays owed for the lost slots. Pausing a session that finds a new beginning was tried first, and did not help: it had been opened ahead. |
+| 89001080 | Two restores of one backup gave a number to two shards. The writer knew the first, and wrote a slot in which it had lost nothing. | The check was made looser for just that case, and [restored](release-check-of-070.md) for the release. The word stays owed for the lost slots. Pausing a session that finds a new beginning was tried first, and did not help: it had been opened ahead. |
 | 89001696 | The same reuse after a rollback that nobody names. A good write failed as invalid. | It gets `MOVED` (`WritersAcrossMovesTest`). |
 | 89021149 | After all clocks had gone back twice, a start by time was refused for a minute, because too few clocks agreed. No answer was wrong. | It has the message of 89202045 below. |
 
