@@ -10,12 +10,9 @@ import braid.model.TableStamps;
 import braid.partition.PartitionLogs;
 import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.MeasureTable;
-import braid.retention.RetentionProtocol.Part;
 import braid.retention.RetentionProtocol.TableSize;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Counted;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers questions about what a shard has not trimmed, where each table may be trimmed to a stamp of its own. */
@@ -43,13 +40,15 @@ final class KeptChanges {
     static CompletableFuture<TableSize> measure(Shard shard, MeasureTable request) {
         TableSizes sizes = shard.logs().history().sizes();
         return sizes.measure().thenApply(measured -> {
-            List<Part> parts = new ArrayList<>();
-            for (StoredFile part = sizes.nextFileOf(request.table(), Stamps.NONE);
-                    part != null;
-                    part = sizes.nextFileOf(request.table(), part.end())) {
-                parts.add(new Part(part.end(), part.bytes()));
+            long bytes = sizes.bytesByTable().getOrDefault(request.table(), 0L);
+            long through = Stamps.NONE;
+            StoredFile part;
+            for (long left = bytes;
+                    left > request.bytesToKeep() && (part = sizes.nextFileOf(request.table(), through)) != null;
+                    left -= part.bytes()) {
+                through = part.end();
             }
-            return new TableSize(parts);
+            return new TableSize(bytes, through);
         });
     }
 

@@ -43,8 +43,6 @@ import org.jspecify.annotations.Nullable;
  * braid.history.RunningClock}, from when it saw the file end or {@linkplain ClosedEnds the others closed it}, and the leader goes by the majority. Nothing is trimmed, or
  * passed over, until the {@link SettingsCheck} has confirmed the settings that call for it.
  *
- * <p>What a size takes from a table in one shard, the others {@linkplain TableCuts leave out} for new readers.
- *
  * <p>A reader that starts at the earliest change gets a head start in two ways. Its start passes over the files that are
  * past retention, though those stay for a grace period. And no trim, not even by size, overtakes it for a few seconds.
  * So that the node stays within its size meanwhile, what steady writes would push out in that time goes before the reader starts.
@@ -71,7 +69,6 @@ public final class Retention {
     private final GrowthForecast growth;
     private final TrimNotes notes;
     private final UnsavedSizes unsaved;
-    private final TableCuts cuts;
     private final Map<Integer, TrimProposer> ledgers = new TreeMap<>();
 
     /** The sum of the shards' last stamps, which changes with each write. */
@@ -90,7 +87,6 @@ public final class Retention {
         shards.serve(MeasureTable.class, KeptChanges::measure);
         this.notes = new TrimNotes(context, shards);
         this.unsaved = new UnsavedSizes(context, shards);
-        this.cuts = new TableCuts(context, this::ledgerOf);
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
                 .filter(shard -> shard.logs().lastStamp() > 0)
@@ -113,17 +109,7 @@ public final class Retention {
             return;
         }
         unsaved.round(rules.cluster());
-        cuts.round(all, rules);
-        TrimWishes wishes = new TrimWishes(
-                rules,
-                DeletedRecords.trimmableIn(context.catalog()),
-                all,
-                // Full nodes must all choose alike, whichever leaders they hear.
-                all.stream()
-                        .filter(shard -> ledgerOf(shard).mayTrim(shard)
-                                || shards.replicas().isDiskFull())
-                        .toList(),
-                unsaved);
+        TrimWishes wishes = new TrimWishes(rules, DeletedRecords.trimmableIn(context.catalog()), all, unsaved);
         isMeasuring = true;
         Futures.whenDone(
                 context.loop(),
@@ -219,7 +205,7 @@ public final class Retention {
     public CompletableFuture<GivenUp> lastingEarliest(Shard shard, LastingEarliest request) {
         TrimProposer ledger = ledgerOf(shard);
         PartitionSet partitions = request.partitions();
-        CompletableFuture<TableStamps> promised = promise(shard, partitions);
+        CompletableFuture<TableStamps> promised = ledger.promise(shard);
         TableStamps lapsedBefore =
                 ledger.lapsedThrough(shard, partitions); // It may be forgotten while the promise is confirmed.
         return promised.thenCompose(going -> {
@@ -302,17 +288,14 @@ public final class Retention {
      * that was passed over has been called off, the start moves back.
      */
     public CompletableFuture<Stamped> fixStart(Shard shard, FixStart request) {
-        return promise(shard, request.tables())
+        return ledgerOf(shard)
+                .promise(shard)
                 .thenCompose(toBeTrimmed -> {
                     Command move = shard.marks()
                             .moveTo(toBeTrimmed.max(shard.logs().history().trims()), request.tables());
                     return move == null ? CompletableFuture.completedFuture(null) : shard.submit(move);
                 })
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
-    }
-
-    private CompletableFuture<TableStamps> promise(Shard shard, PartitionSet partitions) {
-        return ledgerOf(shard).promise(shard).thenApply(going -> going.max(cuts.in(shard, partitions)));
     }
 
     /** Tells what a start at the earliest lacks, whatever has removed it. What the start passes over counts as removed. */

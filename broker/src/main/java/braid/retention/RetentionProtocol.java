@@ -3,7 +3,6 @@ package braid.retention;
 import braid.catalog.Catalog;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
-import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.model.PartitionSet;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116, 117, 620 to 629, 1252 to 1254 and 1892. */
+/** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116, 117, 620 to 629 and 1252 to 1254. */
 public final class RetentionProtocol implements Vocabulary.Protocol {
     /** The leader has proposed a trim while a majority's disks are full, so it may never be committed. */
     @Tag(112)
@@ -131,22 +130,10 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
     @Tag(1252)
     public record CountKept(int shard, PartitionSet partitions, long through) implements ToShard<Counted> {}
 
-    /** Asks how much of a table is in a shard's ended files. */
+    /** Asks how much of a table is in a shard's ended files, and what would have to go for so many bytes to be left. */
     @Tag(1253)
-    public record MeasureTable(int shard, int table) implements ToShard<TableSize> {}
+    public record MeasureTable(int shard, int table, long bytesToKeep) implements ToShard<TableSize> {}
 
     @Tag(1254)
-    public record TableSize(List<Part> parts) implements Message {}
-
-    /** What a table has in the file with an end. */
-    public record Part(long end, long bytes) {}
-
-    /** Tells the catalog's leader the last change that a size limit has taken from each of some tables, after so many recoveries. */
-    @Tag(1892)
-    public record CutTables(TableStamps through, int recoveries) implements ToShard<Done> {
-        @Override
-        public int shard() {
-            return Catalog.SHARD;
-        }
-    }
+    public record TableSize(long bytes, long excessThrough) implements Message {}
 }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Chooses whole files for a node to stay within its size, where {@link TableShares} cannot, as on a full disk: again and again, the
- * oldest file of the shard that holds most. So a shard that fills the disk waits for no other.
+ * Chooses the files that must go for a node to stay within its size: again and again, the oldest file of the shard
+ * that holds most. No clock has a say, and a busy shard cannot push out a quiet one's history.
  *
  * <p>Of the files whose end is not saved yet, only one is chosen at a time. Their {@link UnsavedSizes} may be too low, and
  * become exact with the room that the first leaves.

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses what single tables must lose for a node to stay within their sizes and its own. A table always loses its part of its oldest
- * file, whichever shard that is in.
+ * file, in the shard that holds most of it.
  *
  * <p>The node's size is shared equally among the tables that have history there. The largest loses first, so what small tables
  * leave of their shares goes to the large ones.
@@ -42,18 +42,8 @@ final class TableShares {
             total = Arrays.stream(bytes).sum();
         }
 
-        /** Returns the shard whose next part ends first, or any if none is left. */
-        int oldestShard() {
-            return IntStream.range(0, bytes.length)
-                    .filter(shard -> bytes[shard] > 0)
-                    .boxed()
-                    .min(Comparator.comparingLong(this::nextEndIn))
-                    .orElse(0);
-        }
-
-        private long nextEndIn(int shard) {
-            StoredFile part = shards.get(shard).sizes().nextFileOf(table, through[shard]);
-            return part == null ? Long.MAX_VALUE : part.end();
+        int largestShard() {
+            return IntStream.range(0, bytes.length).reduce(0, (most, next) -> bytes[next] > bytes[most] ? next : most);
         }
 
         /** Gives up the table's oldest part in a shard, if that ends by a stamp. */
@@ -104,7 +94,7 @@ final class TableShares {
             TableRetention own = rules.of(usage.table);
             long limit = rules.dropped().contains(usage.table) ? 0 : own.limitsSize() ? own.bytes() : Long.MAX_VALUE;
             for (boolean goesOn = true; goesOn && usage.total > limit; ) {
-                goesOn = usage.trimOne(usage.oldestShard(), Long.MAX_VALUE);
+                goesOn = usage.trimOne(usage.largestShard(), Long.MAX_VALUE);
             }
         }
     }
@@ -148,7 +138,7 @@ final class TableShares {
     }
 
     private boolean trimAlongWith(Usage largest, long share) {
-        int shard = largest.oldestShard();
+        int shard = largest.largestShard();
         long alike = Math.max(largest.total / 2, share - share / TOLERANCE_DIVISOR);
         if (!largest.trimOne(shard, Long.MAX_VALUE)) {
             return false;

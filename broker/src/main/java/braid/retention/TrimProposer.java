@@ -11,7 +11,6 @@ import braid.model.Stamps;
 import braid.model.TableRetention;
 import braid.model.TableStamps;
 import braid.peer.NodeContext;
-import braid.replication.Replica;
 import braid.retention.RetentionProtocol.HeadStart;
 import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
@@ -35,9 +34,6 @@ final class TrimProposer {
 
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
     private static final long PATIENCE_MICROS = 500_000;
-
-    /** A shard that has had no leader for so long cannot be counted on to make room. */
-    private static final long ABSENCE_MICROS = 10 * Retention.ROUND_MICROS;
 
     private record Heard(Wish wish, long atMicros) {}
 
@@ -73,7 +69,6 @@ final class TrimProposer {
     private final ArrayDeque<PendingTrim> pendingTrims = new ArrayDeque<>();
 
     private long promisedUntilMicros = Long.MIN_VALUE;
-    private long ledAtMicros;
 
     private AgreedAges agreed = AgreedAges.NONE;
 
@@ -81,16 +76,6 @@ final class TrimProposer {
         this.notes = notes;
         this.context = context;
         this.settingsCheck = settingsCheck;
-        this.ledAtMicros = context.loop().nowMicros();
-    }
-
-    /** Returns whether the shard has lately had a leader. Every replica asks this each round. */
-    boolean mayTrim(Shard shard) {
-        long now = context.loop().nowMicros();
-        if (shard.replica().leader() != Replica.NO_LEADER) {
-            ledAtMicros = now;
-        }
-        return now - ledAtMicros < ABSENCE_MICROS;
     }
 
     /** Forgets what it decided as leader. */

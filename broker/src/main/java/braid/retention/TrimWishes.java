@@ -15,37 +15,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped or its records deleted. */
 final class TrimWishes {
     private final RetentionRules rules;
     private final List<DeletedRecords> deleted;
     private final List<Shard> shards;
-
-    /** The shards that can make room, and their histories. */
-    private final List<Shard> able;
-
     private final List<History> histories;
     private final UnsavedSizes unsaved;
 
     /** Whether the tables' sizes are needed. Otherwise files only go whole. */
     private final boolean goesByTable;
 
-    TrimWishes(
-            RetentionRules rules,
-            List<DeletedRecords> deleted,
-            List<Shard> shards,
-            List<Shard> able,
-            UnsavedSizes unsaved) {
-        this.able = able;
+    TrimWishes(RetentionRules rules, List<DeletedRecords> deleted, List<Shard> shards, UnsavedSizes unsaved) {
         this.deleted = deleted;
         this.rules = rules;
         this.shards = shards;
         this.unsaved = unsaved;
-        this.histories = able.stream().map(shard -> shard.logs().history()).toList();
+        this.histories = shards.stream().map(shard -> shard.logs().history()).toList();
         this.goesByTable = rules.limitTables()
-                || rules.cluster().limitsSize()
-                || histories.stream().anyMatch(history -> history.sizes().hasTableTrims());
+                || histories.stream().anyMatch(history -> history.sizes().hasTableTrims())
+                || (rules.cluster().limitsSize() && retainSeveralTables(shards));
     }
 
     /** Completes once the sizes that the wishes need are known, which is at once if they need none. */
@@ -63,30 +54,21 @@ final class TrimWishes {
      * @param canRewrite false on a full disk, where only whole files make room
      */
     List<TableStamps> excess(long roomBytes, boolean canRewrite) {
-        // The others count for no more than equal shares, so that their old files push out few new ones.
-        long room = roomBytes
-                - shards.stream()
-                        .filter(shard -> !able.contains(shard))
-                        .mapToLong(shard -> Math.min(shard.logs().history().bytesStored(), roomBytes / shards.size()))
-                        .sum();
         TableShares shares = new TableShares(goesByTable ? histories : List.of());
         shares.limitTables(rules);
-        boolean fits = !rules.cluster().limitsSize() || (canRewrite && shares.limitNode(room));
+        boolean fits = !rules.cluster().limitsSize() || (goesByTable && canRewrite && shares.limitNode(roomBytes));
         long[] wholeFiles = fits || unsaved.areAwaited()
-                ? new long[able.size()]
+                ? new long[shards.size()]
                 : SizeLimit.excessThrough(
-                        able.stream()
+                        shards.stream()
                                 .map(shard -> SizeLimit.Retained.of(
                                         shard.logs().history(), start -> unsaved.bytesOf(shard, start)))
                                 .toList(),
-                        room);
-        return shards.stream()
-                .map(shard -> {
-                    int at = able.indexOf(shard);
-                    if (at < 0) {
-                        return TableStamps.NONE;
-                    }
-                    TableStamps through = dropped(shard).max(deleted(shard)).atLeast(wholeFiles[at]);
+                        roomBytes);
+        return IntStream.range(0, shards.size())
+                .mapToObj(at -> {
+                    TableStamps through =
+                            dropped(shards.get(at)).max(deleted(shards.get(at))).atLeast(wholeFiles[at]);
                     return goesByTable ? histories.get(at).sizes().extend(through.max(shares.through(at))) : through;
                 })
                 .toList();
@@ -109,6 +91,15 @@ final class TrimWishes {
                         .toArray(),
                 rules.cluster(),
                 rules.digest());
+    }
+
+    private static boolean retainSeveralTables(List<Shard> shards) {
+        return shards.stream()
+                .flatMapToInt(shard -> shard.logs().retainedTables(PartitionSet.ALL, 2))
+                .distinct()
+                .skip(1)
+                .findAny()
+                .isPresent();
     }
 
     private TableStamps dropped(Shard shard) {

@@ -7,7 +7,6 @@ import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
 import braid.catalog.Kind;
 import braid.catalog.RetentionRules;
-import braid.catalog.TableCut;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
@@ -31,7 +30,6 @@ import braid.protocol.TableProtocol.ReadRetentions;
 import braid.protocol.TableProtocol.RetentionChange;
 import braid.protocol.TableProtocol.Retentions;
 import braid.protocol.TableProtocol.TableDrop;
-import braid.retention.RetentionProtocol.CutTables;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +55,6 @@ final class TableEditor {
     }
 
     void start() {
-        editor.serve(CutTables.class, cuts -> editor.edit(draft -> cut(draft, cuts)));
         // While the catalog is down, this node's copy will do.
         context.dispatcher()
                 .serve(
@@ -196,27 +193,13 @@ final class TableEditor {
                         new TableDrop(table.name(), table.identity(), losses.changes(), losses.uncountedShards()));
     }
 
-    private void cut(Draft draft, CutTables cuts) {
-        if (cuts.recoveries() != catalog.recoveries().size()) {
-            throw new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force meanwhile.");
-        }
-        for (int table : cuts.through().tables()) {
-            TableCut before = catalog.get(TableCut.KIND, table);
-            long through = cuts.through().of(table);
-            if (catalog.tables().containsKey(table)
-                    && (before == null || before.recoveries() != cuts.recoveries() || before.through() < through)) {
-                draft.put(TableCut.KIND, table, new TableCut(table, through, cuts.recoveries()));
-            }
-        }
-    }
-
     private void drop(Draft draft, DropTable drop) {
         Feed named = catalog.feed(drop.table());
         if (named != null && named.identity() == drop.identity()) {
             Feed table = table(drop.table());
             requireUnused(table);
             removeFeed.accept(draft, table);
-            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND, DeletedRecords.KIND, TableCut.KIND)
+            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND, DeletedRecords.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
             draft.put(
                     DroppedTables.KIND,

@@ -10,11 +10,9 @@ import braid.peer.NodeContext;
 import braid.retention.ReplicaAges;
 import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.MeasureTable;
-import braid.retention.RetentionProtocol.Part;
+import braid.retention.RetentionProtocol.TableSize;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.time.ShardDates;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +60,9 @@ public final class TableLosses {
         long millis = retention.millisUnder(catalog.retentionMillis());
         return context.clock()
                 .compare()
-                .thenCompose(now -> cutForSize(retention)
-                        .thenCompose(cut -> askEach(shard ->
-                                        olderThan(millis, context, shard).thenApply(old -> Math.max(old, cut)))
+                .thenCompose(now -> cutsForSize(retention)
+                        .thenCompose(cuts -> askEach(shard -> olderThan(millis, context, shard)
+                                        .thenApply(old -> Math.max(old, cuts.getOrDefault(shard, Stamps.NONE))))
                                 .thenCompose(through -> count(
                                         shard -> through.getOrDefault(shard, Stamps.NONE),
                                         through.values().stream()
@@ -74,32 +72,23 @@ public final class TableLosses {
                                                 .reduce(millis, Math::min)))));
     }
 
-    /** Returns the end of the newest file for which some node would have no room. New readers begin there in all shards. */
-    private CompletableFuture<Long> cutForSize(TableRetention retention) {
+    /** Returns by shard how far it would trim, if each lost the part by which the fullest node is over. */
+    private CompletableFuture<Map<Integer, Long>> cutsForSize(TableRetention retention) {
         if (!retention.limitsSize()) {
-            return CompletableFuture.completedFuture(Stamps.NONE);
+            return CompletableFuture.completedFuture(Map.of());
         }
-        return askEach(shard -> leaders.call(new MeasureTable(shard, table))).thenApply(sizes -> {
-            Map<Integer, List<Part>> byNode = new HashMap<>();
-            sizes.forEach((shard, size) -> catalog.replicasOf(shard)
-                    .forEach(node -> byNode.computeIfAbsent(node, absent -> new ArrayList<>())
-                            .addAll(size.parts())));
-            return byNode.values().stream()
-                    .mapToLong(parts -> newestBeyond(retention.bytes(), parts))
-                    .reduce(Stamps.NONE, Math::max);
-        });
-    }
-
-    private static long newestBeyond(long limitBytes, List<Part> parts) {
-        parts.sort(Comparator.comparingLong(Part::end).reversed());
-        long bytes = 0;
-        for (Part part : parts) {
-            bytes += part.bytes();
-            if (bytes > limitBytes) {
-                return part.end();
-            }
-        }
-        return Stamps.NONE;
+        return askEach(shard -> leaders.call(new MeasureTable(shard, table, Long.MAX_VALUE))
+                        .thenApply(TableSize::bytes))
+                .thenCompose(sizes -> {
+                    Map<Integer, Long> byNode = new HashMap<>();
+                    sizes.forEach((shard, bytes) ->
+                            catalog.replicasOf(shard).forEach(node -> byNode.merge(node, bytes, Long::sum)));
+                    double kept = (double) retention.bytes()
+                            / byNode.values().stream().reduce(1L, Math::max);
+                    return askEach(shard -> leaders.call(
+                                    new MeasureTable(shard, table, (long) (kept * sizes.getOrDefault(shard, 0L))))
+                            .thenApply(TableSize::excessThrough));
+                });
     }
 
     private CompletableFuture<Losses> count(IntToLongFunction throughInShard, long safeLagMillis) {
@@ -110,8 +99,8 @@ public final class TableLosses {
                         new Losses(counts.values().stream().reduce(0L, Long::sum), List.copyOf(silent), safeLagMillis));
     }
 
-    private <T> CompletableFuture<Map<Integer, T>> askEach(Function<Integer, CompletableFuture<T>> question) {
-        Map<Integer, T> answers = new TreeMap<>();
+    private CompletableFuture<Map<Integer, Long>> askEach(Function<Integer, CompletableFuture<Long>> question) {
+        Map<Integer, Long> answers = new TreeMap<>();
         return Futures.all(catalog.shardIds().stream()
                         .filter(shard -> !silent.contains(shard))
                         .map(shard -> question.apply(shard)

@@ -19,7 +19,6 @@ import braid.model.View;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
-import braid.retention.RetentionProtocol.CutTables;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import braid.testing.SimDisk;
@@ -239,15 +238,6 @@ public abstract class Story {
     /** Cuts a node off from the other nodes, but not from clients. */
     public void cutFromPeers(SimNode node) {
         cluster.nodes.forEach(other -> network.cut(node.name(), other.name()));
-    }
-
-    /** Leaves each shard to trim by itself under a size limit, as it does until the catalog has heard of that. */
-    protected void keepCutsFromTheCatalog() {
-        network.intercept((from, to, envelope, wire) -> {
-            if (!(envelope.message() instanceof CutTables)) {
-                wire.accept(envelope, 0);
-            }
-        });
     }
 
     /** Loses every change of the catalog on its way to these nodes, and any messages of other types that are named. */

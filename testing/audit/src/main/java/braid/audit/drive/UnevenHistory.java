@@ -9,7 +9,6 @@ import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.local.LocalCluster;
-import braid.model.Earliest;
 import braid.model.Stamps;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,16 +18,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Reads from {@code earliest} when one shard has been trimmed further than the others. */
+/** Reads from {@code earliest} when one shard has been trimmed beyond changes that the others still keep. */
 record UnevenHistory(Recorder recorder, LocalCluster cluster) {
     private static final String TABLE = "uneven";
     private static final Duration AHEAD = Duration.ofDays(2);
     private static final int NODES = 3;
     private static final int KEYS = 100;
     private static final int LARGE_VALUES = 200;
-
-    /** For a change of the catalog to reach every node. */
-    private static final int SPREAD_MILLIS = 2_000;
 
     /** All clocks are ahead for one shard's write. Nobody reads, since a reader would carry its stamp to every shard. */
     void trimChangesFromTheFuture(Hosts hosts) throws IOException, InterruptedException {
@@ -46,7 +42,7 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
         List<FrontendProbe> probes = FrontendProbe.everywhereIn(cluster);
         // The changes must outlast the reads, so one node's frontends are asked.
         for (FrontendProbe probe : probes.subList(0, FrontendProbe.Frontend.values().length)) {
-            expectFromEarliest(probe, "after a wrong clock", keys("kept"), List.of());
+            expectFromEarliest(probe, "after a wrong clock", keys("kept"));
         }
     }
 
@@ -56,12 +52,24 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
         }
     }
 
-    /** One key's shard outgrows the size limit. The table then has one beginning, in all shards and for all frontends. */
+    /** One key's shard outgrows the size limit, and loses its oldest file. */
     void trimOneShard(Random random) throws IOException, InterruptedException {
+        List<String> kept;
         try (BraidClient client = AuditLogin.to(cluster).connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
+            client.await(client.admin().createFeed("by-shard", List.of(TABLE), 3));
             write(client, keys("cold"));
             write(client, List.of("hot"));
+            kept = IntStream.range(0, 3)
+                    .mapToObj(stream ->
+                            FrontendProbe.readAll(
+                                            client, ReadOptions.feed("by-shard").streams(stream))
+                                    .stream()
+                                    .map(Change::keyText)
+                                    .toList())
+                    .filter(keys -> !keys.contains("hot"))
+                    .flatMap(List::stream)
+                    .toList();
             List<Change> all = FrontendProbe.readAll(client, ReadOptions.feed(TABLE));
             Mark beforeFlood =
                     new Mark(TABLE, Event.UNKNOWN, all.get(KEYS).cursor().toString(), KEYS + 1);
@@ -71,30 +79,22 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                 client.await(
                         client.writer().put(TABLE, "hot", Base64.getEncoder().encodeToString(bytes)));
             }
-            write(client, keys("kept"));
-            boolean isCut = Scene.await(
-                    AuditRun.PATIENCE,
-                    () -> RetentionScenario.hasExpired(client, beforeFlood) && beginsWithTheFlood(client));
-            expect("whether the table is cut in all shards", "true", Boolean.toString(isCut));
-            for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
-                if (probe.frontend() == FrontendProbe.Frontend.KAFKA) {
-                    expectRefusalFromEarliest(probe);
-                }
-            }
-            client.await(client.admin().setEarliest(TABLE, Earliest.KEPT));
+            boolean trimmed = Scene.await(AuditRun.PATIENCE, () -> RetentionScenario.hasExpired(client, beforeFlood));
+            expect(
+                    "whether one shard is trimmed and others are not",
+                    "true",
+                    Boolean.toString(trimmed && !kept.isEmpty()));
         }
-        Scene.sleep(SPREAD_MILLIS);
         for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
-            expectFromEarliest(probe, "with one shard trimmed by size", keys("kept"), keys("cold"));
+            if (probe.frontend() == FrontendProbe.Frontend.KAFKA) {
+                expectRefusalFromEarliest(probe);
+            } else {
+                expectFromEarliest(probe, "with one shard trimmed by size", kept);
+            }
         }
     }
 
-    private static boolean beginsWithTheFlood(BraidClient client) {
-        return FrontendProbe.readAll(client, ReadOptions.feed(TABLE)).stream()
-                .noneMatch(change -> change.keyText().startsWith("cold"));
-    }
-
-    /** Kafka has no notice of removed changes, so by default its consumer must be refused. */
+    /** Offsets are dense, so a Kafka consumer cannot get the kept changes. It must be told. */
     private void expectRefusalFromEarliest(FrontendProbe probe) throws IOException, InterruptedException {
         AuditLogin login = AuditLogin.to(cluster);
         String outcome = probe.readAfter(probe.earliest(TABLE, login), login);
@@ -104,7 +104,7 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                 outcome.startsWith("[") ? "no error" : outcome);
     }
 
-    private void expectFromEarliest(FrontendProbe probe, String when, List<String> kept, List<String> removed)
+    private void expectFromEarliest(FrontendProbe probe, String when, List<String> kept)
             throws IOException, InterruptedException {
         AuditLogin login = AuditLogin.to(cluster);
         String outcome = probe.readAfter(probe.earliest(TABLE, login), login);
@@ -112,11 +112,8 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
         long count = kept.stream().filter(got::contains).count();
         expect(
                 probe + " " + when,
-                kept.size() + " kept keys and 0 removed ones",
-                outcome.startsWith("[")
-                        ? count + " kept keys and "
-                                + removed.stream().filter(got::contains).count() + " removed ones"
-                        : outcome);
+                kept.size() + " kept keys",
+                outcome.startsWith("[") ? count + " kept keys" : outcome);
     }
 
     private static List<String> keys(String prefix) {

@@ -9,11 +9,11 @@ import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
-import braid.model.Table;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import braid.testing.SimDisk;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -74,24 +74,22 @@ class KeptJournalTest extends Story {
     }
 
     @Test
-    void aQuietTableKeepsItsChangesWithoutKeepingItsNeighboursOverTheSizeLimit() {
+    void aQuietShardKeepsItsChangesWithoutKeepingItsNeighboursOverTheSizeLimit() {
         long limit = 8_000_000;
         start(new Policy(Policy.DEFAULT.retention(), limit, Policy.DEFAULT.replaceAfter()));
 
-        Table quiet = cluster.createTable("quiet", 20, "");
-
-        for (int round = 0; round < 150; round++) {
-            writer.write(quiet, keyIn(1), world.noise(VALUE_BYTES));
-            world.runUntil(writer::isDone);
-            load(19, i -> 0);
-        }
+        load(3_000, i -> i % 20 == 0 ? 1 : 0);
         pass(10);
 
         assertThat(bytesIn(0, "blocks.")).isPositive().isLessThan(limit);
 
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
-        assertThat(read(ReadOptions.feed("quiet").from(Start.earliest()).untilNow()))
+        int quiet = orders.partitionOf(Bytes.utf8(keyIn(1)));
+        assertThat(read(ReadOptions.feed("orders")
+                        .partition(quiet)
+                        .from(Start.earliest())
+                        .untilNow()))
                 .hasSize(150);
         assertThat(sum(node -> node.counter("history_repairs_total"))).isZero();
     }

@@ -19,6 +19,7 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.ReadProtocol.Describe;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaConsumer;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shards are trimmed to different stamps, and the earliest change of each is still read. Under a size limit that holds until the table is {@linkplain TableCutsTest cut}. */
+/** Shards are trimmed to different stamps, and the earliest change of each is still read. */
 class UnevenTrimsTest extends Story {
     @Test
     void trimmedChangesWithStampsFromTheFutureHideNothing() {
@@ -216,6 +217,15 @@ class UnevenTrimsTest extends Story {
         assertThat(consume(owing(changes, Earliest.KEPT), 0, EARLIEST_TIMESTAMP))
                 .isNotEmpty()
                 .isEqualTo(readToEnd(reader()).changes.stream().skip(20).toList());
+    }
+
+    @ExpectedToFail
+    void aKafkaConsumerFromEarliestGetsAllThatASizeLimitHasKept() {
+        List<Write> quiet = floodOneShard();
+        assertThat(consume(owing(changes, Earliest.KEPT), 0, EARLIEST_TIMESTAMP))
+                .isNotEmpty()
+                .as(ExpectedToFail.SYMPTOM)
+                .containsAll(quiet);
     }
 
     /** With one stream the partition has two shards, and with two it has one. */
@@ -463,7 +473,6 @@ class UnevenTrimsTest extends Story {
                 new Plan(3, 2, new Policy(Policy.DEFAULT.retention(), 40_000, Policy.DEFAULT.replaceAfter()), SMALL),
                 20,
                 1);
-        keepCutsFromTheCatalog();
         List<Write> quiet = save(20, i -> keyIn(0));
         while (trimmedThroughIn(1) == 0) {
             flood();

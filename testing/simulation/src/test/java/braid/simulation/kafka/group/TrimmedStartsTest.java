@@ -32,7 +32,6 @@ final class TrimmedStartsTest extends KafkaGroupStory {
     @Test
     void groupIsNotStartedBehindKeptRecordsThatALimitOfSizeHasCutOff() {
         start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
-        keepCutsFromTheCatalog();
         Table quiet = cluster.createTable("quiet", 20, "", 1);
         for (int i = 0; i < 20; i++) {
             world.await(cluster.operator.writer().put(quiet.name(), "key" + i, "kept"));
