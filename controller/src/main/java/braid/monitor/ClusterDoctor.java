@@ -280,7 +280,7 @@ final class ClusterDoctor {
                     "the cluster",
                     "A restore or a recovery of the catalog may have undone a longer retention, so it trims nothing. It has "
                             + String.join(", ", settings.lines()) + ".",
-                    "Confirm or correct that with 'braid cluster set --retention DURATION', before the disks fill.");
+                    "Confirm or correct that with 'braid cluster set --retention DURATION --force', before the disks fill.");
         }
         status.nodes().stream()
                 .filter(node -> !node.ignoredSettings().isEmpty())

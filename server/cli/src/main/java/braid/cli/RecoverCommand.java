@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
         })
 final class RecoverCommand extends ClientCommand {
     private static final String CONFIRM_RETENTION =
-            "\nA change of the retention may be lost too, so nothing is trimmed until you run 'braid cluster set --retention DURATION'."
+            "\nA change of the retention may be lost too, so nothing is trimmed until you run 'braid cluster set --retention DURATION --force'."
                     + "\nIf a revocation may be lost, tokens are suspended. Their error says how to accept them.";
 
     private static final int CATALOG = -1;

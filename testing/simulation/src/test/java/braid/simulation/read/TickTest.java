@@ -23,9 +23,14 @@ class TickTest extends Story {
         List<SimReader> crowd = IntStream.range(0, 210)
                 .mapToObj(i -> team().via(node(i % 3)).fromLatest().open())
                 .toList();
-        int crowded = pagesASecond(reader, 6);
-        assertThat(crowded).isBetween(200, 350);
-        assertThat(pagesASecond(reader, 1)).isCloseTo(crowded, withinPercentage(3));
+        List<Integer> crowded =
+                Stream.generate(() -> pagesASecond(reader, 1)).limit(16).toList();
+        assertThat(crowded).allSatisfy(pages -> assertThat(pages).isBetween(200, 350));
+        // A full loop asks for extra room, which may be given back once. From then on the tick must hold.
+        assertThat(crowded.subList(1, 6))
+                .allSatisfy(pages -> assertThat(pages).isCloseTo(crowded.get(1), withinPercentage(3)));
+        assertThat(crowded.subList(7, 16))
+                .allSatisfy(pages -> assertThat(pages).isCloseTo(crowded.get(7), withinPercentage(3)));
 
         crowd.forEach(team -> team.host.kill());
         assertThat(Stream.generate(() -> pagesASecond(reader, 1)).limit(10).toList())
