@@ -25,6 +25,9 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | Entry | Subject |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its stages, its limit, and what gives way first |
+| [at-scale](at-scale.md) | 48, 240 and 384 separate servers, and why wide clusters collapsed |
+| [withheld-cores](withheld-cores.md) | A tick for machines that lack CPU |
+| [postgres-beside-debezium](postgres-beside-debezium.md) | The source beside Debezium into Kafka |
 | [the-tail](the-tail.md) | The collector, background threads, and what else made the slowest 1% |
 | [balancing](balancing.md) | Splitting, merging and moving shards by load |
 | [failures-at-peak](failures-at-peak.md) | The longest wait when a node fails under a high load |
@@ -76,6 +79,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [lifetimes](lifetimes.md) | A lifetime for each table |
 | [latest-values](latest-values.md) | Latest values and snapshots |
 | [closed-ends](closed-ends.md) | When one shard's age holds for another's changes |
+| [erasing-a-key](erasing-a-key.md) | Removing one key's values from every disk |
 | [erasure](erasure.md) | How expired values leave the journal, and how old a copied file is |
 | [full-disks](full-disks.md) | Noticing a full disk, trimming when the journal is stuck, and failed syncs |
 | [full-disks-across-a-cut](full-disks-across-a-cut.md) | Full disks across a cut link take only the file that must go |
@@ -212,6 +216,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [flaky-tests](flaky-tests.md) | Tests that failed now and then |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
 | [second-reading](second-reading.md) | A second reading of the tests that changed after 0.6.1 |
+| [seeds-with-moves](seeds-with-moves.md) | Fresh seeds with moves, and why moves stay off |
+| [erasing-independent-test](erasing-independent-test.md) | An independent test of erasing |
 | [seeds-after-060](seeds-after-060.md) | Fresh seeds after the fixes to 0.6.0 |
 | [seeds-after-the-packages](seeds-after-the-packages.md) | Fresh seeds after the known bugs were closed by their causes |
 | [costs-of-050](costs-of-050.md) | What the fixes cost, and which time bounds hold |
@@ -229,6 +235,9 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [fixes-after-060](fixes-after-060.md) | The bug fixes after 0.6.0 |
 | [last-fixes-after-060](last-fixes-after-060.md) | The last session of fixes after 0.6.0, and the checks of the final code |
 | [last-wrong-answers](last-wrong-answers.md) | Damage against a torn write, a change's stream, MirrorMaker after retention, and what is left |
+| [release-070](release-070.md) | The release of 0.7.0: figures, regressions, checks and what is open |
+| [release-check-of-070](release-check-of-070.md) | The release as a new user meets it, and a second reading of changed tests |
+| [earlier-scale](earlier-scale.md) | Earlier releases on many machines |
 | [mechanisms](mechanisms.md) | The thresholds and rare cases that the manual leaves out |
 | [earlier-figures](earlier-figures.md) | The figures of earlier releases that the manual had |
 | [names](names.md) | Former names of classes |

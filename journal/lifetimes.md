@@ -55,6 +55,9 @@ The readiness tree lists a shard's tables by taking each branch of one table who
 
 ## One stamp in all shards
 
+**This was built, and then taken back; 1bd6fc22's parent has it.** An independent test wrote 150 MB evenly to three nodes and set a limit of 120 MB. The preview named 25 MiB, but `earliest` then gave 0.6 MB, where 0.6.1 gave 111,
+and lifting the limit did not undo it. A cut can only be as fine as the files, and each shard had one. A next attempt must first make shards end their files together, in small steps. The rest of this section describes the design as it was.
+
 A size limit cut each shard at the end of one of its own files. A Kafka partition begins after the last removed change of any shard, so the older changes of the others were kept, and no offset led to them.
 
 | Option | Verdict |
