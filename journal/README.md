@@ -236,6 +236,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [last-fixes-after-060](last-fixes-after-060.md) | The last session of fixes after 0.6.0, and the checks of the final code |
 | [last-wrong-answers](last-wrong-answers.md) | Damage against a torn write, a change's stream, MirrorMaker after retention, and what is left |
 | [release-070](release-070.md) | The release of 0.7.0: figures, regressions, checks and what is open |
+| [independent-record-of-070](independent-record-of-070.md) | An independent record of the release under faults |
 | [release-check-of-070](release-check-of-070.md) | The release as a new user meets it, and a second reading of changed tests |
 | [earlier-scale](earlier-scale.md) | Earlier releases on many machines |
 | [mechanisms](mechanisms.md) | The thresholds and rare cases that the manual leaves out |
