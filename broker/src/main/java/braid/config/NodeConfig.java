@@ -50,11 +50,7 @@ public record NodeConfig(
      */
     public record Moves(
             boolean areOn, long endedStayMicros, @Nullable Balancing balancing) {
-        /**
-         * The default. With moves, a cluster grows past its founding shards, a new node takes writes without copying history,
-         * and one busy log shortens the wait of a small cluster. They are off because a move together with a loss of data has had too few random runs.
-         * Turn them on for a cluster that grows, or whose load is uneven. See journal/moving-partitions.md and journal/balancing.md.
-         */
+        /** The shards stay as the cluster formed them. A node takes this only if its file asks for it. */
         public static final Moves OFF = new Moves(false, 600_000_000);
 
         public static final Moves ON = new Moves(true, OFF.endedStayMicros);

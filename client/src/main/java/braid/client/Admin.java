@@ -380,7 +380,7 @@ public final class Admin {
     }
 
     /**
-     * Ends some neighbouring shards, and completes once so many new ones take their writes. It needs the setting {@code cluster.moves}.
+     * Ends some neighbouring shards, and completes once so many new ones take their writes. It is refused if {@code cluster.moves} is off.
      *
      * @param nodes the three that hold the new shards, the preferred leader first; or none, to let the cluster choose
      */

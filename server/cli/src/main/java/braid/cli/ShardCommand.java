@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "shard",
-        description = "List the shards, or split, merge or move them. Changing them needs the setting cluster.moves.",
+        description = "List the shards, or split, merge or move them.",
         footer = {"  braid shard list", "  braid shard split 4", "  braid shard merge 12 13"},
         subcommands = {
             ShardCommand.ListAll.class,

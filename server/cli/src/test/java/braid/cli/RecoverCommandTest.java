@@ -7,13 +7,15 @@ import braid.local.LocalCluster;
 import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecoverCommandTest {
     @Test
     void forceAppliesThePreviewAndNothingElse(@TempDir Path folder) {
-        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(3))) {
+        ClusterPlan twelveShards = ClusterPlan.of(3).withSettings(Map.of("cluster.shards", "12"));
+        try (LocalCluster cluster = LocalCluster.up(folder, twelveShards)) {
             Shell shell = new Shell(cluster.address(0));
             assertThat(shell.run("cluster", "recover", "all", "--force").succeeded())
                     .contains("No shard needs a recovery");

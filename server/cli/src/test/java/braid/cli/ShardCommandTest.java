@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShardCommandTest {
     @Test
     void anOperatorSplitsMergesAndMovesShards(@TempDir Path folder) throws IOException {
-        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("cluster.moves", "true", "cluster.shards", "12"));
+        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("cluster.shards", "12"));
         try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
             Shell shell = new Shell(cluster.servers());
             shell.run("table", "create", "orders", "--partitions", "1").succeeded();
@@ -52,8 +52,9 @@ class ShardCommandTest {
     }
 
     @Test
-    void movesAreOffByDefault(@TempDir Path folder) {
-        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+    void movesCanBeSwitchedOff(@TempDir Path folder) {
+        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("cluster.moves", "false"));
+        try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
             new Shell(cluster.servers()).run("shard", "split", "0").failedWith(ErrorCode.CONFLICT, "cluster.moves");
         }
     }

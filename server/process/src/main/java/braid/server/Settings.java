@@ -19,7 +19,7 @@ public final class Settings {
     private static final List<Setting<?>> DEFINED = new ArrayList<>();
     private static final int MAX_NODES = 10_000;
     private static final int MAX_FOUNDERS = 3;
-    private static final boolean MOVES_BY_DEFAULT = false;
+    private static final boolean MOVES_BY_DEFAULT = true;
     private static final int MAX_TICK_MILLIS = 200;
     private static final Address DEFAULT_LISTEN = new Address("127.0.0.1", 7400);
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.config.NodeConfig;
 import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Balancing;
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Tuning;
 import braid.model.BraidException;
 import java.io.IOException;
@@ -36,7 +38,7 @@ final class ConfigurationTest {
         assertThat(asShipped.tuning())
                 .usingRecursiveComparison()
                 .ignoringFields("historyBytesPerSecond", "readersTogether") // No settings: they follow the cores.
-                .isEqualTo(Tuning.DEFAULT);
+                .isEqualTo(Tuning.DEFAULT.withMoves(Moves.ON.following(Balancing.DEFAULT)));
         String defaults =
                 "listen|advertise|cluster.size|retention|replace.after|\\w+.listen|\\w+.advertise|tuning.ring";
         assertThat(config(shipped.replaceAll("(?m)^#((" + defaults + ") =)", "$1")))
