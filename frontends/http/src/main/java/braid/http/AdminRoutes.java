@@ -5,11 +5,13 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.client.Admin;
 import braid.client.SeekOptions;
 import braid.client.SkipOptions;
 import braid.json.Declarations;
+import braid.json.ErasureView;
 import braid.json.FeedView;
 import braid.json.Keep;
 import braid.json.ReshapedView;
@@ -27,10 +29,13 @@ import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.Arguments;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Managing tables, feeds and groups, with the JSON that the command line prints. */
@@ -44,6 +49,7 @@ final class AdminRoutes {
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
         routes.add(POST, "/v1/tables/{table}/set", AdminRoutes::setTable);
         routes.add(POST, "/v1/tables/{table}/drop", AdminRoutes::dropTable);
+        routes.add(POST, "/v1/tables/{table}/erase", AdminRoutes::erase);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
@@ -116,6 +122,24 @@ final class AdminRoutes {
     private static void dropTable(Exchange exchange) throws IOException {
         exchange.reply(
                 OK, TableDropView.run(admin(exchange), exchange.name(), new Body(exchange, "force").flag("force")));
+    }
+
+    /** The key is in the body, so that no log of requests keeps it. */
+    private static void erase(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "key", "key_base64", "force");
+        Optional<String> text = body.optionalText("key");
+        Optional<String> base64 = body.optionalText("key_base64");
+        Arguments.require(text.isPresent() != base64.isPresent(), "Give either \"key\" or \"key_base64\".");
+        Arguments.require(
+                text.map(UTF_8.newEncoder()::canEncode).orElse(true), "The key has half of a surrogate pair.");
+        Bytes key = text.map(Bytes::utf8).orElseGet(() -> ErasureView.keyOfBase64(base64.orElseThrow()));
+        boolean force = body.flag("force");
+        String table = exchange.name();
+        Admin admin = admin(exchange);
+        exchange.reply(
+                OK,
+                (force ? admin.erase(table, key) : admin.erasureOf(table, key))
+                        .thenApply(status -> ErasureView.of(table, force, status)));
     }
 
     private static RetentionChoice retention(Body body) {
