@@ -95,7 +95,7 @@ def describe_garbage(stacks):
 
 
 def run(label, *words):
-    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1"}
+    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1", "hog": ""}
     braid, rest, java, show = "./braid", [], [], set()
     for word in words:
         key, _, value = word.partition("=")
@@ -143,6 +143,8 @@ def run(label, *words):
             for stacks, thread in zip(profile(chosen, "time", 4), (r"node-\d", r"node-\d", "live")):
                 print(describe_time(stacks, thread))
             print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
+        if options["hog"]:
+            subprocess.Popen([os.environ["X_HOG"], *options["hog"].split("/"), str(zero + measure - time.time())])
         background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
         first, before, began = accounts(pids), troubles(), time.time()
         for second in range(measure + 1):

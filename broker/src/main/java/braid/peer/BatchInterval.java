@@ -62,7 +62,7 @@ final class BatchInterval {
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart, double commitMicros) {
         double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
         double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
-        return Math.min(LONGEST_MICROS, Math.max(tick * busy * room, commitMicros / TICKS_FOR_A_COMMIT));
+        return Math.min(LONGEST_MICROS, Math.max(tick * busy * room, commitMicros / braid.link.X.get("commits", TICKS_FOR_A_COMMIT)));
     }
 
     /**
@@ -75,7 +75,7 @@ final class BatchInterval {
 
     /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
     static long reserve(double replicas, boolean cold) {
-        double warm = Math.min(2 * LONGEST_MICROS, replicas * RESERVE_MICROS_A_REPLICA);
+        double warm = Math.min(2 * LONGEST_MICROS, replicas * braid.link.X.get("reserve", RESERVE_MICROS_A_REPLICA));
         return inSteps(cold ? Math.max(warm, COLD_MICROS) : warm);
     }
 
