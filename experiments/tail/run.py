@@ -44,6 +44,23 @@ def stolen():
     return int(read("/proc/stat").split()[8]) / 100
 
 
+def segments():
+    names, values = (line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))
+    return int(values[names.index("OutSegs")])
+
+
+def phases(pattern):
+    """Returns the mean of each phase of the later young collections, in ms."""
+    found = collections.defaultdict(list)
+    for path in glob.glob(pattern):
+        for name, millis in re.findall(r"\d\) +([A-Za-z ]+?)(?: \(ms\):.*?Max:|:) +([\d.]+)(?:ms|,)", read(path)):
+            found[path, name].append(float(millis))
+    means = collections.defaultdict(list)
+    for (_, name), all_millis in found.items():
+        means[name] += all_millis[-5:]
+    return " ".join(f"{name.replace(' ', '')[:14]} {statistics.mean(each):.1f}" for name, each in means.items() if statistics.mean(each) > 0.15)
+
+
 def troubles():
     """Returns the kernel's counts of what can hold up a connection or a thread for long."""
     rows = [line.split() for name in ("netstat", "snmp") for line in open("/proc/net/" + name)]
@@ -111,10 +128,12 @@ def run(label, *words):
             java.append(word[2:])
         elif re.match(r"(cluster|tuning)\.", word):
             rest.append("--node-set=" + word)
-        elif word in ("seconds", "stages", "threads", "prof"):
+        elif word in ("seconds", "stages", "threads", "prof", "phases"):
             show.add(word)
         else:
             rest.append(word)
+    if "phases" in show:
+        rest.append(f"--node-java=-Xlog:gc*=info,gc+phases=debug:file={TMP}/gc%p.txt")
     warm, measure = map(int, options["t"].split("+"))
     modes, length = options["modes"].split(";"), int(options["slice"])
     subprocess.run(["rm", "-rf", TMP])
@@ -149,7 +168,7 @@ def run(label, *words):
         first, before, began = accounts(pids), troubles(), time.time()
         for second in range(measure + 1):
             time.sleep(max(0, zero + second - time.time() - 0.03))
-            used.append((cpu(pids[1:]), stolen()))
+            used.append((cpu(pids[1:]), stolen(), segments()))
             if idle != ("idle" in (options["all"] + "," + modes[second // length % len(modes)]).split(",")):
                 idle = not idle
                 for thread in background:
@@ -166,16 +185,19 @@ def run(label, *words):
     seconds = [each for each in team["wait_ms_by_second"] if each["count"]]
     measured = [each for each in seconds if 0 <= each["second"] < measure]
     print(f"{label} {'ok' if report['ok'] else 'FAILED'} {wait['p50']:.1f}/{wait['p99']:.1f}/{wait['max']:.0f} s99 {statistics.median(each['p99'] for each in measured):.1f}",
-          f"cpu {cores['servers']:.2f}+{cores['clients']:.1f} st {(used[-1][1] - used[0][1]) / measure:.1f}",
+          f"seg {(used[-1][2] - used[0][2]) / measure / 1000:.0f}k cpu {cores['servers']:.2f}+{cores['clients']:.1f} st {(used[-1][1] - used[0][1]) / measure:.1f}",
           f"tick {report['server_counters'].get('tick_micros', {}).get('at_end', 0) / report['nodes'] / 1000:.1f} cold {team.get('warmup_wait_ms', {}).get('p99', 0):.0f}",
           "gc", pauses(f"{TMP}/node*.log", zero, zero + measure), pauses(f"{TMP}/client.log", zero, zero + measure))
+    if "phases" in show:
+        print("", phases(f"{TMP}/gc*.txt"), *re.findall(r"\d+M->\d+M\(\d+M|Survivor regions: \S+", read(glob.glob(f"{TMP}/gc*.txt")[0]))[-2:])
     if "seconds" in show:
         print(" p99s", *(f"{each['p99']:.0f}" for each in seconds))
     for place, mode in enumerate(modes if len(modes) > 1 else []):
         own = [each for each in measured if each["second"] // length % len(modes) == place]
         tails = [each["p99"] for each in own]
         print(f" {mode} {statistics.median(each['p50'] for each in own):.1f}/{statistics.median(tails):.1f} ({min(tails):.1f}-{max(tails):.0f})",
-              f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}")
+              f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}",
+              f"{statistics.median(used[each['second'] + 1][2] - used[each['second']][2] for each in own) / 1000:.0f}k")
     if "stages" in show and "trace" in report:
         print("", *(f"{name[:3]} {stage['mean']:.2f}/{stage['in_slowest']:.1f}" for name, stage in report["trace"]["stages"].items()),
               "gc", report["trace"]["wait"]["paused_in_slowest"], *(f"{name}={count}" for name, count in trouble.items()))

@@ -94,7 +94,7 @@ public final class RelayAssigner {
                 .findFirst()
                 .orElseThrow();
         Tuning tuning = context.config().tuning();
-        int table = zone.isEmpty() ? tuning.readersTogether() : tuning.readersTogetherInAZone();
+        int table = zone.isEmpty() ? (int) braid.link.X.get("table", tuning.readersTogether()) : tuning.readersTogetherInAZone();
         int chosen = seating.seat(
                 table,
                 ((long) feed.id() << 32) + streams.stream().sorted().toList().hashCode(),

@@ -47,7 +47,7 @@ public final class Gather {
     private int enough;
 
     /** With so many it is. */
-    private int all;
+    private int all, most;
 
     private long budgetFrom = Long.MIN_VALUE / 2;
     private Loop.@Nullable Timer timer;
@@ -55,15 +55,18 @@ public final class Gather {
     private long openedAt;
     private long dueAt;
     private boolean flushing;
+ private final OldGather old;
 
     public Gather(Loop loop, LongSupplier tickMicros, Runnable flush) {
         this.loop = loop;
         this.tickMicros = tickMicros;
         this.flush = flush;
+ old = new OldGather(loop, tickMicros, flush);
     }
 
     /** Says that a source has added to the batch. */
     public void heard(Object from) {
+ if (X.on("old")) { old.heard(from); return; }
         long now = loop.nowMicros();
         long tick = tickMicros.getAsLong();
         if (now - roundBegan >= (heard.contains(from) ? tick / 2 : tick * 3 / 4)) {
@@ -75,13 +78,14 @@ public final class Gather {
         }
         openedAt = timer == null ? now : openedAt;
         long latest = openedAt + Math.max(tick / 4, Math.min(tick / 2, JITTER_MICROS));
-        long complete = heard.size() >= all ? now : heard.size() >= enough ? now + X.get("silence", tick / SILENCE_DIVISOR) : latest;
+        long complete = heard.size() >= all ? now : heard.size() >= (X.on("patient") ? Math.max(enough, most - most / 8) : enough) ? now + X.get("silence", tick / SILENCE_DIVISOR) : latest;
         dueAt = Math.max(Math.min(complete, latest), roundHasFlushed ? budgetFrom : now);
         flushWhenDue(now);
     }
 
     /** Lets the batch go at the end of this turn of the loop, without waiting for more sources. */
     public void flushSoon() {
+ if (X.on("old")) { old.flushSoon(); return; }
         if (!flushing) {
             flushing = true;
             loop.execute(run);
@@ -90,12 +94,12 @@ public final class Gather {
 
     /** Returns whether this round and the last ones have each had one source. */
     public boolean hasOneSource() {
-        return all == 1 && heard.size() == 1;
+        return !X.on("old") && all == 1 && heard.size() == 1;
     }
 
     /** Returns whether a batch is about to go anyway. */
     public boolean isPending() {
-        return flushing || timer != null;
+        return flushing || timer != null || old.isPending();
     }
 
     private void beginRound(long now, long tick) {
@@ -106,7 +110,7 @@ public final class Gather {
             counts[(int) (roundsSinceLull % ROUNDS_REMEMBERED)] = heard.size();
         }
         int fewest = Integer.MAX_VALUE;
-        int most = 0;
+        most = 0;
         for (int count : counts) {
             fewest = Math.min(fewest, count);
             most = Math.max(most, count);
@@ -148,7 +152,7 @@ public final class Gather {
         roundHasFlushed = true;
         long now = loop.nowMicros();
         long tick = tickMicros.getAsLong();
-        long spacing = Math.max(tick / 4, Math.min(SPACING_MICROS, tick * 3 / 4));
+        long spacing = Math.max(tick * X.get("spacing", 25) / 100, Math.min(SPACING_MICROS, tick * 3 / 4));
         budgetFrom = Math.min(Math.max(budgetFrom + spacing, now), now + tick);
         flush.run();
     }
