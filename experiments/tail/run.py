@@ -112,7 +112,7 @@ def describe_garbage(stacks):
 
 
 def run(label, *words):
-    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1", "hog": ""}
+    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1", "hog": "", "of": r"node-\d,node-\d,live"}
     braid, rest, java, show = "./braid", [], [], set()
     for word in words:
         key, _, value = word.partition("=")
@@ -159,8 +159,8 @@ def run(label, *words):
         if "prof" in show:
             nodes = sorted(pids[1:], key=lambda pid: -sum(amount for (name, _), amount in accounts([0, pid])[0].items() if name == "loop"))
             chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid]
-            for stacks, thread in zip(profile(chosen, "time", 4), (r"node-\d", r"node-\d", "live")):
-                print(describe_time(stacks, thread))
+            for stacks, thread in zip(profile(chosen, "time", 6), options["of"].split(",")):
+                print(*(describe_time(stacks, each) for each in thread.split("+") if each), sep="\n")
             print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
         if options["hog"]:
             subprocess.Popen([os.environ["X_HOG"], *options["hog"].split("/"), str(zero + measure - time.time())])
@@ -191,7 +191,7 @@ def run(label, *words):
     if "phases" in show:
         print("", phases(f"{TMP}/gc*.txt"), *re.findall(r"\d+M->\d+M\(\d+M|Survivor regions: \S+", read(glob.glob(f"{TMP}/gc*.txt")[0]))[-2:])
     if "seconds" in show:
-        print(" p99s", *(f"{each['p99']:.0f}" for each in seconds))
+        print(" p99s", *(f"{each['p99']:.0f}" for each in seconds), "ticks", *read(f"{TMP}/zero.log").split()[-measure - 5:])
     for place, mode in enumerate(modes if len(modes) > 1 else []):
         own = [each for each in measured if each["second"] // length % len(modes) == place]
         tails = [each["p99"] for each in own]

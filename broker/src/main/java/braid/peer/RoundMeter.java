@@ -89,8 +89,11 @@ public final class RoundMeter {
     }
 
     public void onReport(int node, Load load) {
-        reports.put(node, new Report(load, host.loop().nowMicros()));
-        if (fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), (double) load.tickMicros())) {
+        Report before = reports.put(node, new Report(load, host.loop().nowMicros()));
+        // Nodes with shards in several branches can follow each other in a ring, where a report would go round for
+        // ever.
+        boolean isNews = before == null || load.tickMicros() > before.load.tickMicros();
+        if (isNews && fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), (double) load.tickMicros())) {
             beat.hurry();
         }
     }
@@ -107,9 +110,10 @@ public final class RoundMeter {
         Load load = load();
         long tick = tickMicros();
         if (fixedTickMicros == 0) {
-            long needed = load.tickMicros() > 0 ? load.tickMicros() : Math.max(tick, need.reserveMicros());
+            long needed = load.tickMicros() > 0 ? load.suitingTickMicros() : Math.max(tick, need.reserveMicros());
             tick = BatchInterval.next(tick, needed);
         }
+        X.log(tick / 1000 + "/" + load.leadersTickMicros() / Math.max(1, load.leaders()) / 1000);
         int proxies = proxies();
         if (host.loop().nowMicros() >= proxiesDueAt) {
             proxiesDueAt = host.loop().nowMicros() + PROXIES_HOLD_MICROS;
@@ -122,7 +126,7 @@ public final class RoundMeter {
         long period = Math.max(1, host.loop().nowMicros() - measuredAt);
         measuredAt += period;
         need.measure(period, tickMicros());
-        own = new Load(need.micros(), proxyMicros * 1_000_000 / period);
+        own = need.load(proxyMicros * 1_000_000 / period);
         proxyMicros = 0;
         if (need.hasRounds()) {
             beat.hurry();

@@ -24,6 +24,15 @@ public final class X {
         return value == null ? otherwise : value;
     }
 
+    private static long logged;
+    public static void log(String text) {
+        long second = System.currentTimeMillis() / 1000;
+        if (second != logged && System.getenv("X_ZERO") != null) try {
+            logged = second;
+            Files.writeString(Path.of(System.getenv("X_ZERO") + ".log"), text + " ", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND);
+        } catch (Exception e) { }
+    }
+
     public static boolean on(String name) {
         return mode.containsKey(name);
     }
