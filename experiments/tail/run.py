@@ -100,7 +100,7 @@ def describe_time(stacks, thread):
             own, total = own_frames(frames), total + amount
             for depth in range(len(own)):
                 tree[tuple(own[:depth + 1])] += amount
-    shown = [path for path in sorted(tree) if tree[path] >= total * 0.017 and not (len(path) > 1 and tree[path] > 0.9 * tree[path[:-1]])]
+    shown = [path for path in sorted(tree) if tree[path] >= total * float(os.environ.get("X_PART", 0.017)) and not (len(path) > 1 and tree[path] > 0.9 * tree[path[:-1]])]
     return f"{thread} {total / 1e9:.2f}: " + " ".join(f"{len(path)}{path[-1][:30]} {100 * tree[path] / total:.0f}" for path in shown)
 
 
@@ -197,7 +197,8 @@ def run(label, *words):
         tails = [each["p99"] for each in own]
         print(f" {mode} {statistics.median(each['p50'] for each in own):.1f}/{statistics.median(tails):.1f} ({min(tails):.1f}-{max(tails):.0f})",
               f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}",
-              f"{statistics.median(used[each['second'] + 1][2] - used[each['second']][2] for each in own) / 1000:.0f}k")
+              f"{statistics.median(used[each['second'] + 1][2] - used[each['second']][2] for each in own) / 1000:.0f}k",
+              f"w{statistics.median(report['writes']['acknowledged_ms_by_second'][each['second']]['p99'] for each in own):.0f}")
     if "stages" in show and "trace" in report:
         print("", *(f"{name[:3]} {stage['mean']:.2f}/{stage['in_slowest']:.1f}" for name, stage in report["trace"]["stages"].items()),
               "gc", report["trace"]["wait"]["paused_in_slowest"], *(f"{name}={count}" for name, count in trouble.items()))

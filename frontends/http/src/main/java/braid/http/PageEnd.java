@@ -26,13 +26,15 @@ final class PageEnd {
 
     private final Loop loop;
     private final Runnable send;
+ private final long notBefore;
     private final long askedAtMillis;
     private final Set<Integer> opening;
     private Loop.Timer timer = () -> {};
     private long leastLagMillis = Long.MAX_VALUE;
     private long deadline = Long.MAX_VALUE;
 
-    PageEnd(Loop loop, Collection<Integer> streams, Runnable send) {
+    PageEnd(Loop loop, Collection<Integer> streams, long notBefore, Runnable send) {
+ this.notBefore = notBefore;
         this.opening = new HashSet<>(streams);
         this.loop = loop;
         this.send = send;
@@ -58,7 +60,7 @@ final class PageEnd {
         // Stamps from the future say as little about the end of the stream as those from long ago.
         boolean farOff = Math.abs(lagMillis) > SLOW_WAY_MILLIS;
         if (!farOff && completeMillis >= askedAtMillis - ON_THE_WAY_MILLIS) {
-            sendAfter(0);
+            sendAfter(notBefore - loop.nowMicros());
         } else if (farOff || lagMillis < leastLagMillis) {
             sendAfterAPause();
         }

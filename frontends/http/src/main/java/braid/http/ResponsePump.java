@@ -57,6 +57,7 @@ final class ResponsePump {
             return null;
         }
 
+default long notBefore() { return 0; }
         /** Returns the streams that a page should not be held for. */
         default List<Integer> silentStreams() {
             return List.of();
@@ -182,7 +183,7 @@ final class ResponsePump {
             if (group != null) {
                 group.silentStreams().forEach(awaited::remove);
             }
-            pageEnd = new PageEnd(loop, awaited, () -> exchange.attempt(() -> onDue(false)));
+            pageEnd = new PageEnd(loop, awaited, group == null ? 0 : group.notBefore(), () -> exchange.attempt(() -> onDue(false)));
             exchange.onEnd(pageEnd::cancel);
         }
         exchange.onRefusal(this::onRefusal);

@@ -98,6 +98,7 @@ final class WorkerRequest {
     private long leaseEnd = Long.MIN_VALUE;
 
     private boolean hasParked;
+ private final long began;
 
     /** How the commit that came with this read has fared, if there was one. */
     private @Nullable Committed carried;
@@ -107,6 +108,7 @@ final class WorkerRequest {
         this.exchange = exchange;
         this.group = group;
         this.id = id;
+ began = site.loop.nowMicros();
         this.recoveriesAtStart = site.context.recoveries();
     }
 
@@ -360,6 +362,7 @@ final class WorkerRequest {
             return !coordinatorIsBehind && site.loop.nowMicros() < leaseEnd;
         }
 
+        @Override public long notBefore() { return began + braid.link.X.get("hold", 0) + Math.min(80000, braid.link.X.get("holdx", 0) * (site.loop.nowMicros() - began)); }
         @Override
         public List<Integer> silentStreams() {
             return synced.silent();
