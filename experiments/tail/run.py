@@ -82,7 +82,7 @@ def profile(pids, event, seconds):
         for each in [subprocess.Popen(["jcmd", str(pid), "JVMTI.agent_load", os.environ["X_PROFILER"], f'"{command},total,threads,file={TMP}/{pid}.{event}"'],
                                       stdout=subprocess.DEVNULL) for pid in pids]:
             each.wait()
-    tell("start,event=" + ("alloc" if event == "alloc" else "ctimer,interval=1ms"))
+    tell("start,event=" + ("alloc" if event == "alloc" else "ctimer,interval=" + os.environ.get("X_IV", "1ms")))
     time.sleep(seconds)
     tell("stop,collapsed")
     return [[(line.rsplit(" ", 1)[0].split(";"), int(line.rsplit(" ", 1)[1]) / seconds) for line in read(f"{TMP}/{pid}.{event}").splitlines()] for pid in pids]
@@ -158,10 +158,10 @@ def run(label, *words):
         pids, idle = processes(bench.pid), False
         if "prof" in show:
             nodes = sorted(pids[1:], key=lambda pid: -sum(amount for (name, _), amount in accounts([0, pid])[0].items() if name == "loop"))
-            chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid]
+            chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid] if options["of"] else pids
             for stacks, thread in zip(profile(chosen, "time", 6), options["of"].split(",")):
                 print(*(describe_time(stacks, each) for each in thread.split("+") if each), sep="\n")
-            print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
+            if options["of"]: print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
         if options["hog"]:
             subprocess.Popen([os.environ["X_HOG"], *options["hog"].split("/"), str(zero + measure - time.time())])
         background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
