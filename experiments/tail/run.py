@@ -104,6 +104,26 @@ def describe_time(stacks, thread):
     return f"{thread} {total / 1e9:.2f}: " + " ".join(f"{len(path)}{path[-1][:30]} {100 * tree[path] / total:.0f}" for path in shown)
 
 
+EARLIER = []
+
+
+def compare(profiles):
+    """Prints the methods whose time, with that of their callees, differs most from the run before. Units are hundredths of a core."""
+    cores = collections.Counter()
+    for place, stacks in enumerate(profiles):
+        for (name, *frames), amount in stacks:
+            if place or "write" in name:
+                for method in {re.sub(r".*/", "", frame) for frame in frames if re.match(r"braid/|.*(epollWait0|eventFdWrite|writeAddress|recvAddress)", frame) and "ambda" not in frame} | {"ALL"}:
+                    cores[("" if place else "c:") + method] += amount / 1e7
+    if EARLIER:
+        before = EARLIER.pop()
+        for method in sorted(cores | before, key=lambda method: -abs(cores[method] - before[method]))[:130]:
+            print(f"{method[:36]} {before[method]:.0f}>{cores[method]:.0f}", end=" ")
+        print()
+    else:
+        EARLIER.append(cores)
+
+
 def describe_garbage(stacks):
     places = collections.Counter()
     for (_, *frames), amount in stacks:
@@ -149,21 +169,24 @@ def run(label, *words):
         output.append(line)
         if second := re.match(r" *(-?\d+) s ", line):
             zero = min(zero, time.time() - int(second[1]))
-            if int(second[1]) >= (-11 if "prof" in show else -2):
+            if int(second[1]) >= (-13 if "prof" in show else -2):
                 break
     threading.Thread(target=lambda: output.extend(bench.stdout), daemon=True).start()
     used = []
     if zero < float("inf"):
         open(f"{TMP}/zero", "w").write(str(int(zero * 1000)))
         pids, idle = processes(bench.pid), False
+        if options["hog"]:
+            subprocess.Popen([os.environ["X_HOG"], *options["hog"].split("/"), str(zero + measure - time.time())])
         if "prof" in show:
             nodes = sorted(pids[1:], key=lambda pid: -sum(amount for (name, _), amount in accounts([0, pid])[0].items() if name == "loop"))
             chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid] if options["of"] else pids
-            for stacks, thread in zip(profile(chosen, "time", 6), options["of"].split(",")):
+            profiles = profile(chosen, "time", 5)
+            if not options["of"]:
+                compare(profiles)
+            for stacks, thread in zip(profiles, options["of"].split(",")):
                 print(*(describe_time(stacks, each) for each in thread.split("+") if each), sep="\n")
             if options["of"]: print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
-        if options["hog"]:
-            subprocess.Popen([os.environ["X_HOG"], *options["hog"].split("/"), str(zero + measure - time.time())])
         background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
         first, before, began = accounts(pids), troubles(), time.time()
         for second in range(measure + 1):

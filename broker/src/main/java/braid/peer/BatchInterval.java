@@ -64,6 +64,7 @@ final class BatchInterval {
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
         double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
         double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
+        if (braid.link.X.on("room")) return Math.min(LONGEST_MICROS, tick * Math.max(coresBusy / MACHINE_FULL_AT * room, loopBusy * Math.min(room, 1 + Math.min(1, roundsPart) / 3)));
         return Math.min(LONGEST_MICROS, tick * busy * room);
     }
 
