@@ -44,6 +44,23 @@ def stolen():
     return int(read("/proc/stat").split()[8]) / 100
 
 
+def segments():
+    names, values = (line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))
+    return int(values[names.index("OutSegs")])
+
+
+def phases(pattern):
+    """Returns the mean of each phase of the later young collections, in ms."""
+    found = collections.defaultdict(list)
+    for path in glob.glob(pattern):
+        for name, millis in re.findall(r"\d\) +([A-Za-z ]+?)(?: \(ms\):.*?Max:|:) +([\d.]+)(?:ms|,)", read(path)):
+            found[path, name].append(float(millis))
+    means = collections.defaultdict(list)
+    for (_, name), all_millis in found.items():
+        means[name] += all_millis[-5:]
+    return " ".join(f"{name.replace(' ', '')[:14]} {statistics.mean(each):.1f}" for name, each in means.items() if statistics.mean(each) > 0.15)
+
+
 def troubles():
     """Returns the kernel's counts of what can hold up a connection or a thread for long."""
     rows = [line.split() for name in ("netstat", "snmp") for line in open("/proc/net/" + name)]
@@ -65,7 +82,7 @@ def profile(pids, event, seconds):
         for each in [subprocess.Popen(["jcmd", str(pid), "JVMTI.agent_load", os.environ["X_PROFILER"], f'"{command},total,threads,file={TMP}/{pid}.{event}"'],
                                       stdout=subprocess.DEVNULL) for pid in pids]:
             each.wait()
-    tell("start,event=" + ("alloc" if event == "alloc" else "ctimer,interval=1ms"))
+    tell("start,event=" + ("alloc" if event == "alloc" else "ctimer,interval=" + os.environ.get("X_IV", "1ms")))
     time.sleep(seconds)
     tell("stop,collapsed")
     return [[(line.rsplit(" ", 1)[0].split(";"), int(line.rsplit(" ", 1)[1]) / seconds) for line in read(f"{TMP}/{pid}.{event}").splitlines()] for pid in pids]
@@ -83,8 +100,28 @@ def describe_time(stacks, thread):
             own, total = own_frames(frames), total + amount
             for depth in range(len(own)):
                 tree[tuple(own[:depth + 1])] += amount
-    shown = [path for path in sorted(tree) if tree[path] >= total * 0.017 and not (len(path) > 1 and tree[path] > 0.9 * tree[path[:-1]])]
+    shown = [path for path in sorted(tree) if tree[path] >= total * float(os.environ.get("X_PART", 0.017)) and not (len(path) > 1 and tree[path] > 0.9 * tree[path[:-1]])]
     return f"{thread} {total / 1e9:.2f}: " + " ".join(f"{len(path)}{path[-1][:30]} {100 * tree[path] / total:.0f}" for path in shown)
+
+
+EARLIER = []
+
+
+def compare(profiles):
+    """Prints the methods whose time, with that of their callees, differs most from the run before. Units are hundredths of a core."""
+    cores = collections.Counter()
+    for place, stacks in enumerate(profiles):
+        for (name, *frames), amount in stacks:
+            if place or "write" in name:
+                for method in {re.sub(r".*/", "", frame) for frame in frames if re.match(r"braid/|.*(epollWait0|eventFdWrite|writeAddress|recvAddress)", frame) and "ambda" not in frame} | {"ALL"}:
+                    cores[("" if place else "c:") + method] += amount / 1e7
+    if EARLIER:
+        before = EARLIER.pop()
+        for method in sorted(cores | before, key=lambda method: -abs(cores[method] - before[method]))[:130]:
+            print(f"{method[:36]} {before[method]:.0f}>{cores[method]:.0f}", end=" ")
+        print()
+    else:
+        EARLIER.append(cores)
 
 
 def describe_garbage(stacks):
@@ -95,7 +132,7 @@ def describe_garbage(stacks):
 
 
 def run(label, *words):
-    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1"}
+    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1", "hog": "", "of": r"node-\d,node-\d,live"}
     braid, rest, java, show = "./braid", [], [], set()
     for word in words:
         key, _, value = word.partition("=")
@@ -111,10 +148,12 @@ def run(label, *words):
             java.append(word[2:])
         elif re.match(r"(cluster|tuning)\.", word):
             rest.append("--node-set=" + word)
-        elif word in ("seconds", "stages", "threads", "prof"):
+        elif word in ("seconds", "stages", "threads", "prof", "phases"):
             show.add(word)
         else:
             rest.append(word)
+    if "phases" in show:
+        rest.append(f"--node-java=-Xlog:gc*=info,gc+phases=debug:file={TMP}/gc%p.txt")
     warm, measure = map(int, options["t"].split("+"))
     modes, length = options["modes"].split(";"), int(options["slice"])
     subprocess.run(["rm", "-rf", TMP])
@@ -130,24 +169,29 @@ def run(label, *words):
         output.append(line)
         if second := re.match(r" *(-?\d+) s ", line):
             zero = min(zero, time.time() - int(second[1]))
-            if int(second[1]) >= (-11 if "prof" in show else -2):
+            if int(second[1]) >= (-13 if "prof" in show else -2):
                 break
     threading.Thread(target=lambda: output.extend(bench.stdout), daemon=True).start()
     used = []
     if zero < float("inf"):
         open(f"{TMP}/zero", "w").write(str(int(zero * 1000)))
         pids, idle = processes(bench.pid), False
+        if options["hog"]:
+            subprocess.Popen([os.environ["X_HOG"], *options["hog"].split("/"), str(zero + measure - time.time())])
         if "prof" in show:
             nodes = sorted(pids[1:], key=lambda pid: -sum(amount for (name, _), amount in accounts([0, pid])[0].items() if name == "loop"))
-            chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid]
-            for stacks, thread in zip(profile(chosen, "time", 4), (r"node-\d", r"node-\d", "live")):
-                print(describe_time(stacks, thread))
-            print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
+            chosen = [nodes[0], nodes[len(nodes) // 2], bench.pid] if options["of"] else pids
+            profiles = profile(chosen, "time", 5)
+            if not options["of"]:
+                compare(profiles)
+            for stacks, thread in zip(profiles, options["of"].split(",")):
+                print(*(describe_time(stacks, each) for each in thread.split("+") if each), sep="\n")
+            if options["of"]: print(*map(describe_garbage, profile(chosen, "alloc", 2)), sep="\n")
         background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
         first, before, began = accounts(pids), troubles(), time.time()
         for second in range(measure + 1):
             time.sleep(max(0, zero + second - time.time() - 0.03))
-            used.append((cpu(pids[1:]), stolen()))
+            used.append((cpu(pids[1:]), stolen(), segments()))
             if idle != ("idle" in (options["all"] + "," + modes[second // length % len(modes)]).split(",")):
                 idle = not idle
                 for thread in background:
@@ -164,16 +208,20 @@ def run(label, *words):
     seconds = [each for each in team["wait_ms_by_second"] if each["count"]]
     measured = [each for each in seconds if 0 <= each["second"] < measure]
     print(f"{label} {'ok' if report['ok'] else 'FAILED'} {wait['p50']:.1f}/{wait['p99']:.1f}/{wait['max']:.0f} s99 {statistics.median(each['p99'] for each in measured):.1f}",
-          f"cpu {cores['servers']:.2f}+{cores['clients']:.1f} st {(used[-1][1] - used[0][1]) / measure:.1f}",
+          f"seg {(used[-1][2] - used[0][2]) / measure / 1000:.0f}k cpu {cores['servers']:.2f}+{cores['clients']:.1f} st {(used[-1][1] - used[0][1]) / measure:.1f}",
           f"tick {report['server_counters'].get('tick_micros', {}).get('at_end', 0) / report['nodes'] / 1000:.1f} cold {team.get('warmup_wait_ms', {}).get('p99', 0):.0f}",
           "gc", pauses(f"{TMP}/node*.log", zero, zero + measure), pauses(f"{TMP}/client.log", zero, zero + measure))
+    if "phases" in show:
+        print("", phases(f"{TMP}/gc*.txt"), *re.findall(r"\d+M->\d+M\(\d+M|Survivor regions: \S+", read(glob.glob(f"{TMP}/gc*.txt")[0]))[-2:])
     if "seconds" in show:
-        print(" p99s", *(f"{each['p99']:.0f}" for each in seconds))
+        print(" p99s", *(f"{each['p99']:.0f}" for each in seconds), "ticks", *read(f"{TMP}/zero.log").split()[-measure - 5:])
     for place, mode in enumerate(modes if len(modes) > 1 else []):
         own = [each for each in measured if each["second"] // length % len(modes) == place]
         tails = [each["p99"] for each in own]
         print(f" {mode} {statistics.median(each['p50'] for each in own):.1f}/{statistics.median(tails):.1f} ({min(tails):.1f}-{max(tails):.0f})",
-              f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}")
+              f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}",
+              f"{statistics.median(used[each['second'] + 1][2] - used[each['second']][2] for each in own) / 1000:.0f}k",
+              f"w{statistics.median(report['writes']['acknowledged_ms_by_second'][each['second']]['p99'] for each in own):.0f}")
     if "stages" in show and "trace" in report:
         print("", *(f"{name[:3]} {stage['mean']:.2f}/{stage['in_slowest']:.1f}" for name, stage in report["trace"]["stages"].items()),
               "gc", report["trace"]["wait"]["paused_in_slowest"], *(f"{name}={count}" for name, count in trouble.items()))

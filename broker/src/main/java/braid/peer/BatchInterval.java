@@ -66,13 +66,14 @@ final class BatchInterval {
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
         double busy = Math.max(loopBusy, coresBusy / MACHINE_FULL_AT);
         double room = Math.min(1 + ROOM_FOR_ROUNDS * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
-        return Math.min(LONGEST_MICROS, tick * busy * room);
+        if (braid.link.X.on("room")) return Math.min(LONGEST_MICROS, tick * Math.max(coresBusy / MACHINE_FULL_AT * room, loopBusy * Math.min(room, 1 + Math.min(1, roundsPart) / 3)));
+        return Math.min(braid.link.X.get("longest", LONGEST_MICROS), tick * busy * room);
     }
 
     /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */
     static double wantedFor(CommitTimes.Median commit, long roundMicros) {
         long forDelay = Math.min(DELAYS_IN_A_TICK * commit.delayMicros(), LEAST_PART_OF_A_CORE * roundMicros);
-        return Math.min(LONGEST_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
+        return Math.min(braid.link.X.get("longest", LONGEST_MICROS), Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
     /** Returns how busy the cores of a node count as, if it has its machine to itself. Its few threads seldom want them at once, so it may fill them. */
