@@ -43,6 +43,7 @@ final class HostedReplica implements Replica {
         }
     }
 
+    private static final boolean QUICK = braid.host.Probe.opt("quick", 1) == 1;
     private record Confirmation(long term, long round, long index, CompletableFuture<Boolean> result) {}
 
     private record Fetch(Checkpoint checkpoint, int fromNode) {}
@@ -356,7 +357,7 @@ final class HostedReplica implements Replica {
 
     @Override
     public CompletableFuture<Boolean> confirmCommitted() {
-        return confirmThrough(raft.commitIndex());
+        return confirmThrough(QUICK ? raft.commitIndex() : raft.log().lastIndex());
     }
 
     private CompletableFuture<Boolean> confirmThrough(long index) {

@@ -353,6 +353,7 @@ public final class Proposer {
         }
         proposed.remove();
         leading.context.rounds().onCommitted(nowMicros() - proposal.draftedAt);
+        braid.host.Probe.add("commit", nowMicros() - proposal.draftedAt);
         shard.sampler().onSaved(nowMicros() - proposal.draftedAt);
         LeaderTime now = shard.tenure().now();
         LogPoint end = LossJudge.endOf(shard);

@@ -74,6 +74,9 @@ public final class Intake {
 
     /** One round is forwarded while the next is committed. Beyond that, rounds grow instead. */
     private static final int OPEN_ROUNDS = 2;
+    private static final int OPEN = braid.host.Probe.opt("open", 2), PACE = braid.host.Probe.opt("pace", 0);
+    private long plannedAt;
+    private final java.util.Map<Object, Long> times = new IdentityHashMap<>();
 
     private static final int ROUND_BYTES = KafkaProtocol.PRODUCE_BYTES;
     private static final long WAITING_BYTES = 16 << 20;
@@ -224,6 +227,7 @@ public final class Intake {
         batches.forEach(batch -> validate(batch, submission));
         submission.shards.forEach(introductions::begin);
         waiting.add(submission);
+        times.put(submission, braid.host.Probe.now());
         waitingBytes += bytes;
         long begunAt = context.loop().nowMicros();
         advance();
@@ -411,6 +415,7 @@ public final class Intake {
             if (round.unsaved.isEmpty()) {
                 open.remove(round);
                 finished.add(round.stored);
+                braid.host.Probe.since("4parts", times.getOrDefault(round.stored, 0L)); times.remove(round.stored);
             }
         }
         answered.forEach(each ->
@@ -423,6 +428,7 @@ public final class Intake {
             context.loop().execute(this::planRound); // A round can hardly grow, so the tick would only limit the rate.
         } else if (isPlanDue()) {
             pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
+            if (PACE > 0) pacer.setTick(PACE * 1000, 0);
             pacer.request();
         }
     }
@@ -502,7 +508,7 @@ public final class Intake {
     private boolean hasRoom() {
         return open.stream().anyMatch(this::isSettled)
                 ? open.stream().allMatch(this::isSettled)
-                : open.size() < OPEN_ROUNDS;
+                : open.size() < OPEN;
     }
 
     private boolean isPlanDue() {
@@ -527,6 +533,7 @@ public final class Intake {
         if (!isPlanDue()) {
             return;
         }
+        plannedAt = braid.host.Probe.now(); braid.host.Probe.add("tick", context.tickMicros());
         Reserver.Plan plan =
                 reserver.new Plan(Math.max(Math.max(head.number, proposedNumber) + 1, FIRST_NUMBER), owners);
         long bytes = 0;
@@ -536,6 +543,7 @@ public final class Intake {
                 break;
             }
             planned.add(submission);
+            braid.host.Probe.since("1plan", times.getOrDefault(submission, 0L)); times.remove(submission);
             for (int i = 0; i < submission.batches.size(); i++) {
                 if (submission.outcomes.get(i).refusal() == null
                         && !submission.shards.get(i).intersects(stalled)) {
@@ -567,6 +575,7 @@ public final class Intake {
         if (plan == null || !isRoundDue()) {
             return;
         }
+        braid.host.Probe.since("2res", plannedAt); long t0 = braid.host.Probe.now();
         List<Put> puts = new ArrayList<>();
         long room = STORED_BYTES - setAside(puts);
         long number = plan.number;
@@ -602,7 +611,8 @@ public final class Intake {
         endPlan(round.shards());
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
-        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(List.of(round), submissions));
+        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> { braid.host.Probe.since("3round", t0); times.put(round, braid.host.Probe.now()); forward(List.of(round), submissions); });
+        braid.host.Probe.since("3cpu", t0);
         advance();
     }
 

@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * thread, and they pass everything to the frontend's loop.
  */
 public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final boolean COLD = System.getenv("COLD") != null;
     private static final int REQUEST_BYTES = 8 << 20;
 
     /** Kafka's limit, up to which sarama and others fill a write. A node takes that much only in a third of its budget. */
@@ -338,6 +339,7 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
                     handover.onWrite();
                     leftovers.onWrite(request);
                 }
+                if (COLD) System.err.println("COLD " + System.currentTimeMillis() + " in " + channel.id() + " " + request.getShort(0) + " " + new String(frame, 10, request.getShort(8)));
                 waiting.add(request);
             }
             if (frames.declaredLength() > REQUEST_BYTES && frames.arrivedBytes() >= Short.BYTES) {
@@ -648,6 +650,7 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
                 next.lastChecks.forEach(Runnable::run);
                 write(ReplyWriter.encode(channel.alloc(), next.head, next.reply));
                 written = true;
+ if (COLD) System.err.println("COLD " + System.currentTimeMillis() + " out " + channel.id());
             }
         }
         if (written) {

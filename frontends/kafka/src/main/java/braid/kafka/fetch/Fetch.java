@@ -110,6 +110,7 @@ public final class Fetch {
     private Loop.@Nullable Timer timer;
     private boolean hasRecords;
     private boolean held;
+    private long heldAt;
     private boolean holdsForEnds;
     private CompletableFuture<Void> quietEnds = CompletableFuture.completedFuture(null);
     private boolean holdsOnlyForSlow;
@@ -242,7 +243,7 @@ public final class Fetch {
 
     private void finishOrHold() {
         if (!held) {
-            held = true;
+            held = true; heldAt = braid.host.Probe.now();
             holdsForEnds = true;
             items.forEach(this::checkEnd);
             quietEnds = session.confirmation(HOLD_FOR_END_MICROS);
@@ -382,6 +383,7 @@ public final class Fetch {
         if (call.isFromLibrdkafka()) {
             leaveOutUnknownEnds(reply);
         }
+        braid.host.Probe.since("held", heldAt);
         done.complete(reply);
     }
 

@@ -17,7 +17,7 @@ final class ShardQuestions {
     private static final long NEVER = Long.MIN_VALUE;
 
     /** Each question costs a round of messages among the shard's replicas, so those that overlap keep this far apart. */
-    private static final long APART_MICROS = 1_000;
+    private static final long APART_MICROS = braid.host.Probe.opt("qapart", 1000);
 
     static final class Question {
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -88,6 +88,7 @@ final class ShardQuestions {
     }
 
     void onAnswered(Question question) {
+        braid.host.Probe.add(question.isExact ? "qexact" : question.through != Stamps.NONE ? "qthru" : "q", loop.nowMicros() - question.sentAt);
         confirmedAsOf = Math.max(confirmedAsOf, question.sentAt);
         exactAsOf = question.isExact ? Math.max(exactAsOf, question.sentAt) : exactAsOf;
         end(question);

@@ -48,10 +48,10 @@ public final class Outbox {
     private static final long SENT_BYTES = 3L * KafkaProtocol.PRODUCE_BYTES;
 
     /** With so many requests unanswered, an intake is no quicker for more. */
-    private static final int SENT_REQUESTS = 32;
+    private static final int SENT_REQUESTS = braid.host.Probe.opt("window", 32);
 
     /** Each unanswered request adds this to the pause before the next. The last is reached if answers take a tenth of a second. */
-    private static final long APART_MICROS = 100;
+    private static final long APART_MICROS = braid.host.Probe.opt("apart", 100);
 
     private static final long STALL_PAUSE_MICROS = 50_000;
 
@@ -71,6 +71,7 @@ public final class Outbox {
     private static final class Load {
         final List<Entry> entries = new ArrayList<>();
         long bytes;
+        long at = braid.host.Probe.now();
     }
 
     private static final class ToIntake {
@@ -228,7 +229,8 @@ public final class Outbox {
                 if (context.isWaking()) {
                     pause();
                 } else {
-                    send(intake, queue, withoutWithdrawn(queue.unsent.remove()), deadline);
+                    braid.host.Probe.since("0out", queue.unsent.peek().at);
+ send(intake, queue, withoutWithdrawn(queue.unsent.remove()), deadline);
                 }
             }
             if (isSilent(intake, queue)) {
@@ -340,6 +342,7 @@ public final class Outbox {
                         queue.late.put(place, load);
                     } else {
                         queue.deadlines.onInTime(produced.time(), sentAt);
+                        braid.host.Probe.add("call", loop.nowMicros() - sentAt);
                         answer(load, produced);
                     }
                     load.entries.forEach(entry -> entry.errand.onAnswered());

@@ -88,6 +88,8 @@ public final class Produce {
                 .orElse("");
         call.connection().onWrite(first, call.request().acks() != 0);
         Produce production = new Produce(call);
+        long t0 = braid.host.Probe.now();
+        call.connection().beforeReply(() -> braid.host.Probe.since("produce", t0));
         CompletableFuture<Void> handedOver = completedFuture(null);
         for (TopicProduceData topic : call.request().topicData()) {
             TopicProduceResponse answers = new TopicProduceResponse().setName(topic.name());
