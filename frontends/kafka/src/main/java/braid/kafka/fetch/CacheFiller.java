@@ -80,7 +80,7 @@ final class CacheFiller {
         this.usedAt = loop.nowMicros();
     }
 
-    void open() {
+    void open() {System.err.println("FILL " + System.currentTimeMillis() + " " + partition.feed.name() + partition.stream + "@" + openedFor + " open");
         Offset end = partition.freshEndAt(openedFor);
         if (end != null) {
             startAt(end);
@@ -105,7 +105,7 @@ final class CacheFiller {
                 });
     }
 
-    private void startAt(Offset start) {
+    private void startAt(Offset start) {System.err.println("FILL " + System.currentTimeMillis() + " " + partition.feed.name() + partition.stream + "@" + openedFor + " found");
         position = start.changes();
         queuedEnd = position;
         startStamp = start.stamp();
@@ -145,7 +145,7 @@ final class CacheFiller {
         });
     }
 
-    void read() {
+    void read() {System.err.println("FILL " + System.currentTimeMillis() + " " + partition.feed.name() + partition.stream + "@" + openedFor + " read");
         if (readsValues) {
             readValues();
             return;
@@ -154,7 +154,7 @@ final class CacheFiller {
                 loop,
                 partition.cache.broker.own.read(partition.feed, partition.stream, startStamp),
                 opened -> {
-                    reader = opened;
+                    reader = opened;System.err.println("FILL " + System.currentTimeMillis() + " " + partition.feed.name() + partition.stream + "@" + openedFor + " opened");
                     if (closed) {
                         opened.close();
                     } else {
@@ -269,7 +269,7 @@ final class CacheFiller {
         try {
             for (Batch batch; reader != null && hasRoom() && (batch = reader.poll()) != null; ) {
                 partition.requireRecoveries(batch.cursor().recoveries());
-                if (!batch.isEmpty()) {
+                if (!batch.isEmpty()) { if (queuedEnd == position && servingSince == Long.MAX_VALUE) System.err.println("FILL " + System.currentTimeMillis() + " " + partition.feed.name() + partition.stream + "@" + openedFor + " page");
                     queue.add(batch);
                     queuedBytes += sizeOf(batch);
                     queuedEnd += changesIn(batch);
@@ -362,7 +362,7 @@ final class CacheFiller {
     }
 
     /** That the reader's own position is unsafe, or expired before a consumer's, says nothing of the consumer's. */
-    private void fail(BraidException why) {
+    private void fail(BraidException why) {System.err.println("FILL " + System.currentTimeMillis() + " " + partition.feed.name() + partition.stream + "@" + openedFor + " fail " + why + "");
         boolean ownPosition = why.code() == ErrorCode.CURSOR_UNSAFE
                 || (why.code() == ErrorCode.CURSOR_EXPIRED && position < openedFor);
         failure = ownPosition ? new BraidException(ErrorCode.UNAVAILABLE, why.getMessage()) : why;

@@ -357,6 +357,7 @@ public final class Fetch {
     }
 
     private void finish() {
+        if (braid.host.Probe.now() - heldAt > 250_000 && heldAt > 0) System.err.println("HELD " + System.currentTimeMillis() + " " + call.head().clientId() + " for " + (braid.host.Probe.now() - heldAt) / 1000 + " expired=" + holdsOnlyForSlow + " " + items.stream().map(i -> i.name + "@" + i.position + (i.isSlow ? "S" : "") + (i.claiming.isDone() ? "" : "C") + (i.isWithheld ? "W" : "") + (i.awaitsRecords() ? "R" : "") + (i.place != null && i.place.isBeingChecked() ? "E" : "") + "/" + i.chunks.bytesAtHand()).toList());
         if (timer != null) {
             timer.cancel();
         }
