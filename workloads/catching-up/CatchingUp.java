@@ -48,7 +48,7 @@ public final class CatchingUp {
         ClusterPlan plan = ClusterPlan.of(3)
                 .withPort(Integer.getInteger("port", 0))
                 .withSettings(shards == null ? Map.of() : Map.of("cluster.shards", shards))
-                .withJavaOptions(List.of("-Xmx1g"));
+                .withJavaOptions(List.of("-Xmx1g", "-Xlog:gc:file=/tmp/faults/gc-%p.log:timemillis"));
         LocalCluster cluster = LocalCluster.up(folder, plan);
         try (BraidClient braid = BraidClient.connect(cluster.servers())) {
             if (!isFilled) {
@@ -73,6 +73,9 @@ public final class CatchingUp {
     }
 
     private static void time(LocalCluster cluster, String way) throws Exception {
+        String variant = way.contains(":") ? way.split(":")[1] : "";
+        Files.writeString(Path.of("/tmp/faults/variant"), variant);
+        way = way.split(":")[0];
         if (way.startsWith("cold-")) {
             run("find", cluster.folder().toString(), "-type", "f", "-size", "+1M", "-ignore_readdir_race",
                     "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";").waitFor();
@@ -83,10 +86,10 @@ public final class CatchingUp {
         }
         Thread.sleep(500);
         takeP99();
-        Thread.sleep(2_000);
+        Thread.sleep(1_000);
         double healthy = takeP99();
         double cpu = cpuSeconds(cluster);
-        long began = System.nanoTime();
+        long began = System.nanoTime(); origin = began; worst = new int[400]; long beganMs = System.currentTimeMillis(); long gc0 = gc();
         long expected = way.endsWith("quiet") ? CHANGES / QUIET_ONE_IN : CHANGES;
         long read = switch (way.replace("cold-", "")) {
             case "whole" -> read(cluster, ReadOptions.feed("orders"));
@@ -104,9 +107,18 @@ public final class CatchingUp {
         if (read != expected && !way.equals("refill")) {
             throw new IllegalStateException(way + " read " + read + " of " + expected);
         }
-        System.out.printf("%-12s %5.2f s, %6.2f M%s/s, nodes %4.1f cores; live p99 %5.1f ms, before %5.1f%n",
-                way, seconds, read / seconds / 1e6, way.equals("refill") ? "B" : "", (cpuSeconds(cluster) - cpu) / seconds, takeP99(), healthy);
+        double p99 = takeP99();
+        StringBuilder series = new StringBuilder();
+        for (int i = 0; i < Math.min(14, seconds * 10); i++) series.append(worst[i]).append(' ');
+        StringBuilder pauses = new StringBuilder();
+        for (int node = 0; node < 3; node++) for (String line : Files.readAllLines(Path.of("/tmp/faults/gc-" + cluster.pid(node).orElseThrow() + ".log"))) {
+            var m = java.util.regex.Pattern.compile("\\[(\\d+)ms.*Pause.* (\\d+)\\.\\d+ms").matcher(line);
+            if (m.find() && Long.parseLong(m.group(1)) > beganMs && Integer.parseInt(m.group(2)) > 4 && pauses.length() < 28) pauses.append(m.group(2) + "@" + (Long.parseLong(m.group(1)) - beganMs) / 100 + " ");
+        }
+        System.out.printf("%s:%s %.1fs %.0fc p99 %.0f/%.0f|%s|%sc%d%n", way.substring(0, 1), variant, seconds, (cpuSeconds(cluster) - cpu) / seconds, p99, healthy, series, pauses, gc() - gc0);
     }
+    static volatile long origin; static volatile int[] worst = new int[400];
+    static long gc() { return java.lang.management.ManagementFactory.getGarbageCollectorMXBeans().stream().mapToLong(b -> b.getCollectionTime()).sum(); }
 
     /** Values are like Tidewell's, and begin with the time at which they were due. */
     private static long write(LocalCluster cluster, String table, int seed, long count, long rate) {
@@ -187,6 +199,7 @@ public final class CatchingUp {
                 long now = System.nanoTime();
                 for (Scan change = batch.scan(); change.next(); ) {
                     long due = ByteBuffer.wrap(change.bytes().array()).getLong(change.bytes().valueOffset());
+                    int slot = (int) Math.max(0, Math.min(399, (now - origin) / 100_000_000)); worst[slot] = Math.max(worst[slot], (int) ((now - due) / 1000000));
                     waits.incrementAndGet((int) Math.max(0, Math.min(waits.length() - 1, (now - due) / BUCKET_NANOS)));
                 }
             }

@@ -68,13 +68,13 @@ final class HistoryRate {
 
     private void endPeriodIfDue() {
         long elapsed = loop.nowMicros() - periodStart;
-        if (elapsed < PERIOD_MICROS) {
+        if (elapsed < (braid.host.X.of('I', 0) == 1 && bytesRead > 0 && areLiveReadersHurt() ? 20_000 : PERIOD_MICROS)) {
             return;
         }
         double used = bytesRead * 1e6 / elapsed;
         double lowest = (double) startRate / RANGE + writeRate.getAsLong();
         if (bytesRead == 0) {
-            rate += (startRate - rate) / SMOOTHING;
+            rate += (startRate / braid.host.X.of('S', 1) - rate) / 3;
             learnTheDeviation();
             learnWhatIsHealthy();
         } else if (areLiveReadersHurt()) {
@@ -86,6 +86,7 @@ final class HistoryRate {
             rate = Math.min((double) startRate * RANGE, rate * RISE);
         }
         rate = Math.max(lowest, rate);
+        if (bytesRead > 0) System.out.println("RATE " + System.currentTimeMillis() + " " + (int) (used / 1e6) + ":" + (longestWait - healthyWait) / 1000);
         periodStart += elapsed;
         longestWait = NO_WAIT;
         bytesRead = 0;
@@ -112,6 +113,6 @@ final class HistoryRate {
     private boolean areLiveReadersHurt() {
         return longestWait != NO_WAIT
                 && healthyWait != NO_WAIT
-                && longestWait - healthyWait > allowedRise() + DEVIATIONS * healthyDeviation;
+                && longestWait - healthyWait > allowedRise() + braid.host.X.of('D', DEVIATIONS) * healthyDeviation;
     }
 }

@@ -31,6 +31,7 @@ final class Jams {
         }
     }
 
+    void onBacklog() { onTrouble(); sweepsInSpell = START_SWEEPS; }
     void onTrouble() {
         hasActed &= sweepsSinceTrouble < CALM_SWEEPS;
         sweepsInSpell = sweepsSinceTrouble == CALM_SWEEPS ? 0 : sweepsInSpell;

@@ -133,6 +133,7 @@ public final class Links {
         open.stream().filter(link -> link.node() == node).toList().forEach(Link::close);
     }
 
+    public void expectBacklog() { if (braid.host.X.of('B', 0) == 1) jams.onBacklog(); }
     public int count() {
         return open.size();
     }

@@ -36,7 +36,7 @@ final class Prober implements Liveness {
     /** The greeting is the first echo. */
     private boolean asking = true;
 
-    private long askedAt;
+    private long askedAt; private final long born;
     private int sweepsSinceAsked;
     private int sweepsSinceHeard;
     private int sweepsSinceSent;
@@ -69,7 +69,7 @@ final class Prober implements Liveness {
     private int lateAndFull;
 
     Prober(Link link, Links links) {
-        this.link = link;
+        this.link = link; born = links.loop.nowMicros();
         this.links = links;
         this.askedAt = links.loop.nowMicros();
     }
@@ -197,6 +197,7 @@ final class Prober implements Liveness {
         boolean acts = mayJam && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
         mayJam = false;
         if (acts) {
+            org.slf4j.LoggerFactory.getLogger(Prober.class).warn("JAM>{} age{} ask{} {}{}{}{}", link.node(), (links.loop.nowMicros() - born) / 100_000, sweepsSinceAsked, wasFull ? "F" : "", sendsLoad ? "S" : "", link.receivesLoad() ? "R" : "", links.jams.hasJustActed() ? "J" : "");
             links.checkAll();
             links.jams.act(link);
         }

@@ -106,7 +106,7 @@ final class Prefetcher {
                 scan.readAfter = after.completeStamp();
                 scan.readThrough = read.through();
                 pause(scan);
-                if (known != null) {
+                if (known != null && braid.host.X.of('P', 1) == 1) {
                     loadAhead(scan);
                 }
             } else {

@@ -66,7 +66,8 @@ final class ReadWorkers {
 
     private void giveTurns() {
         long room = Math.max(FEWEST, HeapShare.HISTORY_READS.of(host) / READ_BYTES);
-        while (!waiting.isEmpty() && underWay < room) {
+        room = Math.min(room, braid.host.X.of('W', 9999));
+ while (!waiting.isEmpty() && underWay < room) {
             underWay++;
             waiting.remove().complete(null);
         }
