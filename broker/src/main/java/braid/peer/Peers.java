@@ -54,7 +54,7 @@ public final class Peers {
         @Nullable
         Link link;
 
-        boolean failed;
+        boolean failed, away;
         boolean turnedAway;
         long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
@@ -79,6 +79,13 @@ public final class Peers {
         loop.every(UNUSED_MICROS / 2, this::closeUnused);
         links.reviseReasons(this::outageIfForeign);
         links.onJam(this::leave);
+        links.checkGreetings((link, hello) -> {
+            Peer peer = peers.get(hello.node());
+            if (peer != null && peer.away && link.isDialled()) {
+                peer.away = false;
+                if (peer.jammedAt < loop.nowMicros() - 1_000_000) links.expectBacklog();
+            }
+        });
     }
 
     /** Returns a link to a node, or null if its address is unknown or an attempt has only just failed. */
@@ -240,7 +247,7 @@ public final class Peers {
         if (link.remote() != null) {
             peer.silentSince = loop.nowMicros();
         }
-        peer.failed = true;
+        peer.failed = true; peer.away |= !link.isOpen();
         lostListeners.forEach(listener -> listener.accept(node));
     }
 
