@@ -73,7 +73,7 @@ public final class CatchingUp {
     }
 
     private static void time(LocalCluster cluster, String way) throws Exception {
-        String variant = way.contains(":") ? way.split(":")[1] : "";
+        String variant = way.contains(":") ? way.split(":", -1)[1] : "";
         Files.writeString(Path.of("/tmp/faults/variant"), variant);
         way = way.split(":")[0];
         if (way.startsWith("cold-")) {
