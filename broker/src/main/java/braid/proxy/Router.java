@@ -103,7 +103,7 @@ public final class Router {
         Branch root = tree().root();
         // One that has just enough does not change its way with every reading.
         long enough = (long) root.leaders().size() * WORTH_A_MESSAGE_BYTES / (writer.direct() ? 2 : 1);
-        boolean direct = writer.bytesInATick() >= enough;
+        boolean direct = Boolean.getBoolean("braid.direct") || writer.bytesInATick() >= enough;
         List<Route> routes = direct
                 ? routesToLeaders()
                 : List.of(new Route(0, addresses(inOrder(proxiesOf(root), writer.dice(), writer.zone()))));
