@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.link.X;
 import braid.link.Gather;
 import braid.link.Link;
 import braid.model.Dates;
@@ -60,7 +61,7 @@ final class PageDispatcher {
             return;
         }
         due.add(flow);
-        if (flow.shortcut().isEmpty() && page.changes() > 0) { // Empty pages keep to no round.
+        if (!X.on("nowait") && flow.shortcut().isEmpty() && page.changes() > 0) { // Empty pages keep to no round.
             gather.heard(flow);
         } else if (!gather.isPending()) {
             gather.flushSoon();

@@ -75,7 +75,7 @@ final class BatchInterval {
 
     /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
     static long reserve(double replicas, boolean cold) {
-        double warm = Math.min(2 * LONGEST_MICROS, replicas * RESERVE_MICROS_A_REPLICA);
+        double warm = Math.min(2 * LONGEST_MICROS, replicas * braid.link.X.get("reserve", RESERVE_MICROS_A_REPLICA));
         return inSteps(cold ? Math.max(warm, Math.min(LONGEST_MICROS, COLD_FACTOR * warm)) : warm);
     }
 

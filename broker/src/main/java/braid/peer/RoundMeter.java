@@ -1,5 +1,6 @@
 package braid.peer;
 
+import braid.link.X;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
@@ -53,6 +54,7 @@ public final class RoundMeter {
 
     /** Returns how long busy senders batch. */
     public long tickMicros() {
+ if (X.on("tick")) return X.get("tick", 0);
         if (fixedTickMicros > 0) {
             return fixedTickMicros;
         }
@@ -61,6 +63,7 @@ public final class RoundMeter {
 
     /** Returns how many proxies each level of the routing tree uses. */
     public int proxies() {
+ if (X.on("proxies")) return (int) X.get("proxies", 0);
         return beat.proxies() > 0 ? beat.proxies() : ProxyCount.atFirst(catalog.nodes());
     }
 

@@ -2,6 +2,7 @@ package braid.proxy;
 
 import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
 
+import braid.link.X;
 import braid.link.Link;
 import braid.link.Pacer;
 import braid.peer.NodeContext;
@@ -63,7 +64,7 @@ final class Senders {
             }
         }
         long tick = context.tickMicros();
-        pacer.setTick(tick, tick * (level == WRITERS_LEVEL ? TO_WRITERS_PERCENT : TO_PROXIES_PERCENT) / 100);
+        pacer.setTick(X.on("acknow") ? 0 : tick * X.get("ackevery", 1), tick * (level == WRITERS_LEVEL ? X.get("ackat", TO_WRITERS_PERCENT) : TO_PROXIES_PERCENT) / 100);
     }
 
     void answer(Ack ack) {

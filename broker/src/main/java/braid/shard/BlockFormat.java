@@ -15,6 +15,6 @@ record BlockFormat(long[] cuts, int compressFrom, boolean forStorage) {
 
     /** Returns whether the trip to another thread would take about as long as the work. */
     boolean isQuickToEncode(int bytes) {
-        return helpersFor(forStorage ? 2 * bytes : bytes) == 0;
+        return braid.link.X.on("encloop") || helpersFor(forStorage ? 2 * bytes : bytes) == 0;
     }
 }

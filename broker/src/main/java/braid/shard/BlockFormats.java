@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.link.X;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Loop;
 import java.util.function.LongSupplier;
@@ -47,7 +48,7 @@ final class BlockFormats {
         excess = Math.min(2 * limit, Math.max(0, excess - rate * (now - countedAt) / 1e6) + bytes);
         countedAt = now;
         boolean heavy = excess >= limit
-                || tickMicros.getAsLong() >= SCARCE_FROM_MICROS
+                || tickMicros.getAsLong() >= X.get("scarce", SCARCE_FROM_MICROS)
                 || bytes >= (long) tuning.windowBytes() * Math.min(batches, BULK_DIVISOR) / BULK_DIVISOR;
         return new BlockFormat(cuts, tuning.windowBytes() / 256, heavy);
     }

@@ -1,5 +1,6 @@
 package braid.upkeep;
 
+import braid.link.X;
 import braid.history.Copies;
 import braid.history.History;
 import braid.history.Outline;
@@ -107,6 +108,7 @@ final class Scrub {
                 .filter(eligible.and(this::isHeld))
                 .min(Comparator.comparingLong(pass -> pass.dueMicros))
                 .orElse(null);
+        if (X.on("noscrub")) next = null;
         reading = next != null;
         if (next != null) {
             step(next);

@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.link.X;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Time;
 import braid.link.Pacer;
@@ -182,7 +183,7 @@ public final class Writer {
     private void onTick() {
         int named = sessions.takeNamedTick();
         tickMicros = named > 0 ? named : tickMicros;
-        pacer.setTick(tickMicros, 0);
+        pacer.setTick(X.get("tick", tickMicros), 0);
         if (++sendsSinceAsked >= SENDS_FOR_A_READING) {
             beat.keepUp();
         }

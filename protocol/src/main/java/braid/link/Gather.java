@@ -75,7 +75,7 @@ public final class Gather {
         }
         openedAt = timer == null ? now : openedAt;
         long latest = openedAt + Math.max(tick / 4, Math.min(tick / 2, JITTER_MICROS));
-        long complete = heard.size() >= all ? now : heard.size() >= enough ? now + tick / SILENCE_DIVISOR : latest;
+        long complete = heard.size() >= all ? now : heard.size() >= enough ? now + X.get("silence", tick / SILENCE_DIVISOR) : latest;
         dueAt = Math.max(Math.min(complete, latest), roundHasFlushed ? budgetFrom : now);
         flushWhenDue(now);
     }

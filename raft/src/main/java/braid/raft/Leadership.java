@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.link.X;
 import braid.raft.RaftMessage.Absent;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Canvass;
@@ -278,7 +279,7 @@ final class Leadership {
     /** Returns the last of three voters, if the other two make a majority that is in good health. */
     private @Nullable Progress spare() {
         boolean steady = followers.size() == 2 && self.members().voters().size() == 3 && transfer == null;
-        return steady
+        return steady && !X.on("nospare")
                         && isSettled()
                         && !self.members().isInFlux()
                         && self.members().isVoter(self.node)

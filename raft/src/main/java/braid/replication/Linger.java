@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.link.X;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,6 @@ final class Linger {
     }
 
     long microsLeft(long now) {
-        return awaited.isEmpty() ? 0 : Math.max(0, burst.start + BURST_MICROS - now);
+        return X.on("nolinger") || awaited.isEmpty() ? 0 : Math.max(0, burst.start + BURST_MICROS - now);
     }
 }

@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import braid.link.X;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -41,7 +42,7 @@ final class FlushQueue {
         flushAll(nodes);
         if (!clients.isEmpty()) {
             long now = nanos.getAsLong();
-            long end = now + Math.max(SLICE_NANOS, interrupted ? TIMES_OTHER_WORK * (now - interruptedAt) : 0);
+            long end = now + Math.max(X.get("slice", SLICE_NANOS), interrupted ? TIMES_OTHER_WORK * (now - interruptedAt) : 0);
             do {
                 clients.remove().flush();
                 interruptedAt = nanos.getAsLong();

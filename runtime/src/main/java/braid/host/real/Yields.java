@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import braid.link.X;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,7 +22,7 @@ final class Yields {
 
     void yieldIfDue() {
         long before = nanos.getAsLong();
-        if (before - dueAt >= 0) {
+        if (before - dueAt >= 0 && !X.on("noyield")) {
             offerCore.run();
             long after = nanos.getAsLong();
             dueAt = after + Math.max(APART_NANOS, after - before);
