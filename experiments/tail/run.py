@@ -44,6 +44,14 @@ def stolen():
     return int(read("/proc/stat").split()[8]) / 100
 
 
+def troubles():
+    """Returns the kernel's counts of what can hold up a connection or a thread for long."""
+    rows = [line.split() for name in ("netstat", "snmp") for line in open("/proc/net/" + name)]
+    counts = {name: int(value) for names, values in zip(rows[::2], rows[1::2]) for name, value in zip(names[1:], values[1:])}
+    counts |= {line.split()[0]: int(line.split()[1]) for line in open("/proc/vmstat")}
+    return collections.Counter({name: count for name, count in counts.items() if re.search("^RetransSegs|TCPTimeouts|Drop$|Pruned|ToZeroWindow|compact_stall|allocstall", name)})
+
+
 def pauses(pattern, since, until):
     lines = [line for path in glob.glob(pattern) for line in open(path)]
     found = [re.match(r"\[(\d+)ms.*Total: (\d+) ns", line) for line in lines]
@@ -95,7 +103,7 @@ def run(label, *words):
         open(f"{TMP}/zero", "w").write(str(int(zero * 1000)))
         pids, idle = processes(bench.pid), False
         background = [int(path.split("/")[-1]) for place, path, name in threads(pids) if place and BACKGROUND.match(name)]
-        first, before, began = accounts(pids), stolen(), time.time()
+        first, before, began = accounts(pids), troubles(), time.time()
         for second in range(measure + 1):
             time.sleep(max(0, zero + second - time.time() - 0.03))
             used.append((cpu(pids[1:]), stolen()))
@@ -104,7 +112,7 @@ def run(label, *words):
                 for thread in background:
                     if os.path.exists(f"/proc/{thread}"):
                         os.sched_setscheduler(thread, os.SCHED_IDLE if idle else os.SCHED_OTHER, os.sched_param(0))
-        last, span = accounts(pids), time.time() - began
+        last, span, trouble = accounts(pids), time.time() - began, troubles() - before
     bench.wait()
     if not os.path.exists(f"{TMP}/r.json"):
         print(label, "".join(output)[-500:])
@@ -127,7 +135,7 @@ def run(label, *words):
               f"{statistics.median(used[each['second'] + 1][0] - used[each['second']][0] for each in own):.1f}")
     if "stages" in show and "trace" in report:
         print("", *(f"{name[:3]} {stage['mean']:.2f}/{stage['in_slowest']:.1f}" for name, stage in report["trace"]["stages"].items()),
-              "gc", report["trace"]["wait"]["paused_in_slowest"])
+              "gc", report["trace"]["wait"]["paused_in_slowest"], *(f"{name}={count}" for name, count in trouble.items()))
     elif "stages" in show:
         print("", *(f"{name[:3]} {stage.get('mean')}" for name, stage in report.get("stages_ms", {}).items()))
     if "threads" in show:
