@@ -76,7 +76,7 @@ final class BatchInterval {
     /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
     static long reserve(double replicas, boolean cold) {
         double warm = Math.min(2 * LONGEST_MICROS, replicas * braid.link.X.get("reserve", RESERVE_MICROS_A_REPLICA));
-        return inSteps(cold ? Math.max(warm, Math.min(LONGEST_MICROS, COLD_FACTOR * warm)) : warm);
+        return inSteps(cold ? Math.max(warm, Math.max(braid.link.X.get("cold", 0), Math.min(LONGEST_MICROS, COLD_FACTOR * warm))) : warm);
     }
 
     /** Returns the new average of what a node needs. A large change counts at once. */

@@ -2,6 +2,7 @@ package braid.proxy;
 
 import static braid.proxy.ProxyTree.divideUp;
 
+import braid.link.X;
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
@@ -109,7 +110,7 @@ public final class Router {
         Branch root = tree().root();
         // One that has just enough does not change its way with every reading.
         long enough = (long) root.leaders().size() * WORTH_A_MESSAGE_BYTES / (writer.direct() ? 2 : 1);
-        boolean direct = hasLoneLeader() || writer.bytesInATick() >= enough;
+        boolean direct = X.on("direct") || hasLoneLeader() || writer.bytesInATick() >= enough;
         List<Route> routes = direct
                 ? routesToLeaders()
                 : List.of(new Route(0, addresses(inOrder(proxiesOf(root), writer.dice(), writer.zone()))));

@@ -49,7 +49,7 @@ final class Dial {
         }
         channel.config().setConnectTimeoutMillis(TIMEOUT_MILLIS);
         loop.eventLoop().register(channel);
-        ChannelFuture connected = channel.connect(address);
+        ChannelFuture connected = channel.connect(address, braid.link.X.on("peerloop") && Thread.currentThread().getName().startsWith("node") ? new java.net.InetSocketAddress("127.0.0.2", 0) : null);
         connected.addListener(done -> loop.run(() -> onDone(channel, address, connected)));
     }
 

@@ -2,6 +2,7 @@ package braid.host.real;
 
 import static braid.model.Invariants.check;
 
+import braid.link.X;
 import braid.host.Connection;
 import braid.host.Network;
 import braid.link.Futures;
@@ -134,7 +135,7 @@ final class NettyNetwork implements Network {
         if (!options.sockets().admit(channel)) {
             return;
         }
-        if (options.socketThreads() == 0) {
+        if (options.socketThreads() == 0 || (X.on("peerloop") && channel.remoteAddress().getAddress().getAddress()[3] == 2)) {
             adopt(channel, this, connection -> connection.setListener(acceptor.apply(connection)));
             return;
         }

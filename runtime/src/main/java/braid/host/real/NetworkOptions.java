@@ -50,7 +50,7 @@ public record NetworkOptions(
     public NetworkOptions withSpareCores() {
         return new NetworkOptions(
                 maxConnections,
-                Math.min(4, Runtime.getRuntime().availableProcessors() / 3),
+                (int) braid.link.X.get("sockets", Math.min(4, Runtime.getRuntime().availableProcessors() / 3)),
                 onAccept,
                 onDial,
                 budget,

@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import braid.link.X;
 import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -16,6 +17,7 @@ import io.netty.channel.epoll.EpollIoOps;
  */
 final class ResumingEpoll implements IoHandler {
     private final IoHandler epoll;
+ private String kind;
 
     private ResumingEpoll(IoHandler epoll) {
         this.epoll = epoll;
@@ -37,6 +39,20 @@ final class ResumingEpoll implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
+        if (kind == null) { String n = Thread.currentThread().getName(); kind = n.startsWith("node") ? "spin" : n.startsWith("sockets") ? "sspin" : "cspin"; }
+        long spin = X.get(kind, 0) * 1000;
+        if (spin > 0 && context.canBlock()) {
+            long end = System.nanoTime() + spin;
+            IoHandlerContext never = new IoHandlerContext() {
+                public boolean canBlock() { return false; }
+                public long delayNanos(long now) { return 0; }
+                public long deadlineNanos() { return context.deadlineNanos(); }
+            };
+            while (System.nanoTime() < end) {
+                int n = epoll.run(never);
+                if (n > 0 || !context.canBlock()) return n;
+            }
+        }
         return epoll.run(context);
     }
 
