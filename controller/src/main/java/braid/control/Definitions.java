@@ -21,6 +21,8 @@ import braid.model.Layout;
 import braid.model.Limits;
 import braid.model.Table;
 import braid.peer.NodeContext;
+import braid.placement.PartitionRoom;
+import braid.placement.TableRoom;
 import braid.protocol.AdminProtocol.CreateFeed;
 import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.Created;
@@ -30,6 +32,7 @@ import braid.protocol.AdminProtocol.ListFeeds;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.DropNotes;
+import braid.shard.RegisterRoom;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.util.HashSet;
@@ -45,11 +48,8 @@ final class Definitions {
     /** Each stream that is opened hashes every prefix for every table. */
     private static final int MAX_PREFIX_PARTITIONS = 16_384;
 
-    /** A shard's checkpoint has a few bytes for each partition ever written, and must fit in one record. */
-    private static final long MAX_PARTITIONS_OF_A_SHARD = 500_000;
-
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
-    private static final long MAX_CATALOG_BYTES = 4 << 20;
+    static final long MAX_CATALOG_BYTES = 12 << 20;
 
     private static final int NAME_HASHES = 1 << 14;
 
@@ -57,8 +57,11 @@ final class Definitions {
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Ids ids;
+    private final PartitionRoom room;
+    private final Alignment topics = new Alignment();
 
-    Definitions(NodeContext context, CatalogCopy catalog, Editor editor) {
+    Definitions(NodeContext context, CatalogCopy catalog, Editor editor, PartitionRoom room) {
+        this.room = room;
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
@@ -67,8 +70,10 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
+        catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
         new TopicRules(context, catalog, editor).start();
-        new TableEditor(context, editor, this::remove).start();
+        new TableEditor(context, catalog, editor, this::remove).start();
         KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
@@ -147,6 +152,9 @@ final class Definitions {
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             checkRoom(catalog, draft);
+            if (feed.isTable()) {
+                TableRoom.checkPartitions(catalog, feed.tables().get(0).partitions());
+            }
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
@@ -154,15 +162,16 @@ final class Definitions {
 
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
-        TableEditor.setRetention(draft, table, request.retention());
-        if (request.keepsLatest()) {
-            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0));
+        TableEditor.setPolicy(
+                draft, table, new Keeping(table.id(), false, 0, 0, 0, null), request.policy(), request.ticket());
+        if (request.keepsLatest() && request.policy().compaction() == null) {
+            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0, null));
         }
         return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 
     private Feed withheldIfApart(Feed feed, boolean mayBeApart) {
-        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && Alignment.wouldBeApart(feed, catalog.feeds()));
+        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && topics.wouldBeApart(feed));
     }
 
     private Feed newPinnedTable(Draft draft, CreateTable request) {
@@ -178,7 +187,7 @@ final class Definitions {
                         + " number of streams.");
         require(request.delimiter().isEmpty(), "A table is partitioned by its producers or by a prefix, not by both.");
         int partitions = streamsOf(wanted, Limits.STREAMS);
-        checkRoomForPartitions(partitions);
+        room.require(partitions);
         Table table = Table.createPinned(ids.nextTable(draft), request.name(), partitions, catalog.foundingShards());
         return feedOf(table.id(), table.name(), List.of(table), List.of(), partitions);
     }
@@ -193,7 +202,7 @@ final class Definitions {
                 request.delimiter().length() <= MAX_DELIMITER_CHARS,
                 "The delimiter that ends a key's prefix has at most %d characters.",
                 MAX_DELIMITER_CHARS);
-        checkRoomForPartitions(request.partitions());
+        room.require(request.partitions());
         int streams = streamsOf(request.streams(), request.partitions());
         Table table = Table.create(
                 ids.nextTable(draft),
@@ -203,24 +212,6 @@ final class Definitions {
                 catalog.foundingShards(),
                 streams);
         return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
-    }
-
-    private void checkRoomForPartitions(int added) {
-        long partitions = added
-                + catalog.droppedTables().partitions()
-                + catalog.feeds().stream()
-                        .filter(Feed::isTable)
-                        .mapToLong(feed -> feed.tables().get(0).partitions())
-                        .sum();
-        if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()) {
-            throw new BraidException(
-                    ErrorCode.TOO_LARGE,
-                    "The tables would have %d partitions in all, dropped ones included, and %d shards hold %d. Take fewer, or a cluster with more shards."
-                            .formatted(
-                                    partitions,
-                                    catalog.foundingShards(),
-                                    MAX_PARTITIONS_OF_A_SHARD * catalog.foundingShards()));
-        }
     }
 
     private Feed newFeed(Draft draft, CreateFeed request) {
@@ -319,11 +310,16 @@ final class Definitions {
     }
 
     static void checkRoom(CatalogCopy catalog, Draft draft) {
-        if (catalog.bytes() + draft.bytes() > MAX_CATALOG_BYTES) {
+        if (storedBytes(catalog) + draft.bytes() > MAX_CATALOG_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The catalog would hold more than %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
                             .formatted(MAX_CATALOG_BYTES >> 20));
         }
+        TableRoom.checkCatalog(catalog, draft.bytes());
+    }
+
+    static long storedBytes(CatalogCopy catalog) {
+        return catalog.bytes() + (long) catalog.size() * RegisterRoom.OVERHEAD_BYTES;
     }
 }

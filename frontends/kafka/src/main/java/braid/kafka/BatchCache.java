@@ -25,12 +25,17 @@ final class BatchCache {
     /** How long a batch stays that no known consumer is coming to. */
     private static final long KEEP_MICROS = 1_000_000;
 
+    /** How long any records of a compacted topic stay. A new consumer must not get a value whose tombstone has gone meanwhile. */
+    private static final long FRESH_MICROS = 2_000_000;
+
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
     /** After a forced recovery, nothing that was read before it is given to a new claim. */
     private record Key(int feed, int stream, int recoveries, List<Gap> gaps) {}
 
     private record TopicKey(int feed, int recoveries) {}
+
+    private record ShardKey(int shard, int recoveries) {}
 
     /** A batch, and about how many bytes the nearest consumer behind it must read first. */
     record Ranked(Partition partition, Chunk chunk, double distance) {}
@@ -48,6 +53,7 @@ final class BatchCache {
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
     private final Set<Key> withGaps = new LinkedHashSet<>();
     private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
+    private final Map<ShardKey, ShardWatch> watches = new HashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
 
     /** The fillers beyond each partition's first, in the order of opening. */
@@ -86,9 +92,13 @@ final class BatchCache {
         Map<Integer, ShardEnds> byShard =
                 ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
         return feed.partitionsOf(partition.stream, feed.layouts().get(0), map.now()).keySet().stream()
-                .map(shard ->
-                        byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
+                .map(shard -> byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed, shard, recoveries)))
                 .toList();
+    }
+
+    ShardWatch watchOf(ShardEnds ends) {
+        return watches.computeIfAbsent(
+                new ShardKey(ends.shard, ends.recoveries), key -> new ShardWatch(this, key.shard, key.recoveries));
     }
 
     /** Tells a partition, if it is in use, that one of its shards has a new count. */
@@ -162,6 +172,7 @@ final class BatchCache {
         readAheads.sweep();
         shrink();
         partitions.values().removeIf(partition -> !partition.sweep());
+        watches.values().removeIf(ShardWatch::isEmpty);
         withGaps.retainAll(partitions.keySet());
         ends.keySet()
                 .retainAll(partitions.keySet().stream()
@@ -182,7 +193,10 @@ final class BatchCache {
         partitions.values().forEach(partition -> partition.rank(ranking));
         ranking.sort(Comparator.comparingDouble(Ranked::distance).reversed());
         for (Ranked each : ranking) {
-            if (bytes > target || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
+            boolean isStale = each.chunk.size() > 0
+                    && each.chunk.encodedAtMicros() < loop.nowMicros() - FRESH_MICROS
+                    && each.partition.isCompacted();
+            if (bytes > target || isStale || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
                 each.partition.drop(each.chunk);
             }
         }

@@ -12,6 +12,7 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.protocol.ReadProtocol.Describe;
 import braid.server.FrontendContext.Delivery;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -238,13 +239,19 @@ final class Claims {
         if (known != null && known.feed.identity() == feed.identity() && has(call, known, offset)) {
             return completedFuture(offset);
         }
-        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenApply(end -> {
+        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenCompose(end -> {
             committed.put(name, new Claim(feed, name.partition(), end));
             String fault = Numbering.of(end).faultOf(offset, end.changes());
-            if (!fault.isEmpty()) {
-                throw new BraidException(ErrorCode.CURSOR_FOREIGN, fault);
+            if (fault.isEmpty()) {
+                return completedFuture(offset);
             }
-            return offset;
+            // A recovered shard answers before every node has heard of its recovery.
+            return call.caller()
+                    .client
+                    .call(new Describe(feed.name()))
+                    .thenCompose(current -> current.recoveries() > end.recoveries()
+                            ? requireExists(call, feed, name, offset, null)
+                            : Futures.refused(ErrorCode.CURSOR_FOREIGN, fault));
         });
     }
 }

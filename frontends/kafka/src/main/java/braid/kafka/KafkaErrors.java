@@ -43,8 +43,21 @@ final class KafkaErrors {
         };
     }
 
-    /** MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. */
+    /** Returns the error for a topic that was asked for by its id. */
+    static Errors byId(Errors error) {
+        return error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.UNKNOWN_TOPIC_ID : error;
+    }
+
+    /**
+     * MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. The consumer
+     * with which Kafka Streams restores a store never resets by itself: Streams empties the store, and begins anew.
+     */
     static Errors ofFetching(BraidException why, Call<?> call) {
+        if (why.code() == ErrorCode.CURSOR_EXPIRED
+                && call.isFromJava()
+                && call.head().clientId().endsWith("-restore-consumer")) {
+            return Errors.OFFSET_OUT_OF_RANGE;
+        }
         Errors error = ofReading(why);
         return error == Errors.TOPIC_AUTHORIZATION_FAILED
                         && why.code() != ErrorCode.FORBIDDEN

@@ -17,6 +17,7 @@ import braid.protocol.Use.Resource;
 import braid.shard.Anchor;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public final class Server implements AutoCloseable {
     private final Configuration file;
     private final NodeConfig config;
     private final Protection protection;
+    private final Path data;
     private final RealHost host;
     private final SourceClients sourceClients;
 
@@ -61,7 +63,7 @@ public final class Server implements AutoCloseable {
                 .withBudget(budget)
                 .withSockets(sockets)
                 .withSpareCores();
-        Path data = file.resolve(file.require(Settings.DATA));
+        this.data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
         this.sourceClients =
                 new SourceClients(FrontendContext.nodeAddressIn(file), protection.isOn(), this::newLoopForSources);
@@ -92,6 +94,10 @@ public final class Server implements AutoCloseable {
         try {
             List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
+            boolean joins = server.config.tuning().moves().areOn() && server.isNewcomer();
+            if (joins || GracefulShutdown.hasEndedLastRunOn(server.data)) {
+                WarmUp.runQuietly();
+            }
             Node node = server.startNode();
             server.watch(server.host.loop());
             wanted.forEach(frontend -> server.open(frontend, node));
@@ -119,6 +125,16 @@ public final class Server implements AutoCloseable {
         }
     }
 
+    /** Returns whether the node is about to join a running cluster. One that has crashed may have shards that wait for it. */
+    private boolean isNewcomer() {
+        try {
+            return config.id() >= config.clusterSize()
+                    && host.disk().list("catalog").isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private Node startNode() {
         CompletableFuture<Node> started = new CompletableFuture<>();
         host.loop().execute(() -> {
@@ -129,13 +145,14 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters(), host.loop(), loops);
+                protection.watchCertificates(node);
                 Tenants tenants = node.context().counters().tenants();
                 long placesOfAPort =
                         sockets.places() / (1 + Frontend.allIn(file).size());
                 tenants.limitConnections((int) Math.min(Settings.maxConnectionsIn(file), placesOfAPort));
                 tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
-                GracefulShutdown.arrange(node, host, failure);
+                GracefulShutdown.arrange(node, host, data, failure);
                 started.complete(node);
             } catch (IOException e) {
                 host.loop().fail(e);

@@ -116,7 +116,11 @@ final class SimNode {
                 !may
                         ? this::onFailure
                         : cause -> {
-                            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
+                            if (isTooOld(cause)) {
+                                if (machine == host) {
+                                    onFailure(cause);
+                                }
+                            } else if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
                                 world.fail(machine.name(), cause);
                             }
                         });
@@ -194,6 +198,22 @@ final class SimNode {
                 name(), IntStream.range(0, count).mapToObj(SimNode::addressOf).toList());
     }
 
+    /** It takes effect at the next start. */
+    void retune(NodeConfig.Tuning tuning) {
+        config = new NodeConfig(
+                config.id(),
+                config.listen(),
+                config.advertise(),
+                config.zone(),
+                config.founders(),
+                config.clusterSize(),
+                config.shards(),
+                config.http(),
+                config.kafka(),
+                config.policy(),
+                tuning);
+    }
+
     private NodeConfig at(String machine, List<String> founders) {
         String address = machine + ":7400";
         return new NodeConfig(
@@ -224,8 +244,8 @@ final class SimNode {
     }
 
     private void onFailure(Throwable cause) {
-        if (whenTooOld != null && Futures.isRefusal(cause, ErrorCode.UNSUPPORTED_VERSION)) {
-            whenTooOld.run();
+        if (isTooOld(cause)) {
+            requireNonNull(whenTooOld).run();
             return;
         }
         boolean wasRemoved = leaving && cause instanceof BraidException;
@@ -233,6 +253,10 @@ final class SimNode {
         if (!wasRemoved && !wasParted && !isInjected(cause)) {
             world.fail(host.name(), cause);
         }
+    }
+
+    private boolean isTooOld(Throwable cause) {
+        return whenTooOld != null && Futures.isRefusal(cause, ErrorCode.UNSUPPORTED_VERSION);
     }
 
     private static boolean isInjected(Throwable failure) {

@@ -13,7 +13,9 @@ import braid.simulation.KafkaTeam.Client;
 import braid.simulation.check.KafkaGroupLog;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -22,6 +24,9 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -57,6 +62,49 @@ final class KafkaLossesTest extends Story {
         put();
 
         assertStoppedUntilResumed(1);
+    }
+
+    @Test
+    void commitOfALostOffsetIsNotCalledOutOfRangeByANodeThatHearsLateOfTheRecovery() {
+        start(6, 2, 20, 1);
+        put();
+        survivor = followerOf(RECOVERED);
+        cutFromPeers(survivor);
+        pass(3);
+        put();
+        stopTheMajority();
+        network.heal();
+        SimNode late = cluster.nodes.stream()
+                .filter(node -> node.host.isUp() && node != survivor)
+                .reduce((first, last) -> last)
+                .orElseThrow();
+        var job = new SimKafkaClient(cluster, cluster.newHost("job")).patiently();
+        var commit = new OffsetCommitRequestData()
+                .setGroupId(GROUP)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(changes.name())
+                        .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(2)))));
+        var topics = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(changes.name())));
+        world.await(job.call(SimNode.kafkaAddressOf(late.id()), topics, 9, MetadataResponseData.class));
+        network.intercept((from, to, envelope, wire) -> {
+            boolean isNews = Set.of("Delta", "Proclaim")
+                    .contains(envelope.message().getClass().getSimpleName());
+            wire.accept(envelope, isNews && to.equals(late.name()) ? 400_000 : 0);
+        });
+        var step = world.await(cluster.operator.admin().previewRecovery(RECOVERED));
+        cluster.history.expectForcedRecovery().ofShard(RECOVERED, step.stamp(), step.lastStamp());
+        var recovered = cluster.operator.admin().recover(step);
+
+        Set<Errors> answers = new HashSet<>();
+        for (long until = world.nowMicros() + 5_000_000; world.nowMicros() < until; world.runFor(20_000)) {
+            var reply =
+                    world.await(job.call(SimNode.kafkaAddressOf(late.id()), commit, 8, OffsetCommitResponseData.class));
+            answers.add(Errors.forCode(reply.topics().get(0).partitions().get(0).errorCode()));
+        }
+        network.intercept(null);
+
+        assertThat(recovered).isCompleted();
+        assertThat(answers).doesNotContain(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
