@@ -103,7 +103,7 @@ final class Upstream extends IncomingSubscription implements PageSource {
 
     /** A stream that has once caught up stays so, since a quiet one falls behind the clock. */
     private boolean isWorthOwnMerger() {
-        return clients.isLarge()
+        return !braid.link.X.on("leadermerge") && clients.isLarge()
                 && (worthOwnMerger || context().stampMillis() - Stamps.toMillis(position.stamp()) < LIVE_MILLIS);
     }
 

@@ -2,6 +2,7 @@ package braid.raft;
 
 import static braid.model.Invariants.check;
 
+import braid.link.X;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Compare;
@@ -21,6 +22,7 @@ final class Following {
     private boolean believed;
     private boolean leaderInTouch;
     private long leaderCommit;
+ private long leaderSaved;
     private long trustIndex;
     private long matched;
     private long reportedSaved;
@@ -87,6 +89,7 @@ final class Following {
         onHeard(node);
         leaderInTouch = append.inTouch();
         leaderCommit = append.commit();
+ leaderSaved = Math.max(leaderSaved, append.saved());
         if (append.trustIndex() != 0) {
             trustIndex = append.trustIndex();
         }
@@ -147,6 +150,11 @@ final class Following {
             self.becomeTrusted();
             self.ceaseToBeCopied();
             ackDue = true;
+        }
+        long index = Math.min(leaderSaved, saved());
+        if (X.on("fcommit") && index > self.commit() && self.isTrusted() && self.isStateSaved() && self.log.entry(index).term() == self.term()
+                && self.log.membersAt(index).hasMajority(node -> node == leader || node == self.node)) {
+            self.commitThrough(index);
         }
         if (ackDue || saved() > reportedSaved) {
             ackDue = false;

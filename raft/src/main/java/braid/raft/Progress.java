@@ -3,6 +3,7 @@ package braid.raft;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import braid.link.X;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Confirm;
@@ -36,6 +37,7 @@ final class Progress {
 
     private boolean wantsCommits;
     private long sentCommit;
+ private long sentSaved;
     private boolean sentInTouch;
     private boolean sentLately;
     private boolean noticeDue;
@@ -185,9 +187,15 @@ final class Progress {
         while (mayStream()) {
             send(self.log.after(sent, self.budgets.appendBytes()), inTouch, spare && inTouch == sentInTouch);
         }
-        if (probeDue || inTouch != sentInTouch || (sentCommit < self.commit() && (wantsCommits || noticeDue))) {
+        if (probeDue || inTouch != sentInTouch || (X.on("fcommit") ? (noticeDue && sentCommit < self.commit()) || (wantsCommits && awaitsNotice()) : sentCommit < self.commit() && (wantsCommits || noticeDue))) {
             send(List.of(), inTouch, false);
         }
+    }
+
+    private boolean awaitsNotice() {
+        boolean paired = trusted && self.members().hasMajority(voter -> voter == node || voter == self.node);
+        long known = paired ? Math.max(sentCommit, Math.min(sentSaved, saved)) : sentCommit;
+        return known < self.commit() || (paired && Math.max(sentCommit, sentSaved) < self.log.savedIndex());
     }
 
     private boolean mayStream() {
@@ -198,7 +206,8 @@ final class Progress {
     }
 
     private void send(List<Entry> entries, boolean inTouch, boolean atLeisure) {
-        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue);
+        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue, self.log.savedIndex());
+ sentSaved = self.log.savedIndex();
         if (atLeisure) {
             self.sendAtLeisure(node, incarnation, append);
         } else {

@@ -40,6 +40,7 @@ final class RaftFields {
             out.writeSigned(append.trustIndex());
             out.writeByte(append.inTouch() ? 1 : 0);
             out.writeByte(append.wantsAck() ? 1 : 0);
+ out.writeSigned(append.saved());
         }
 
         @Override
@@ -50,7 +51,7 @@ final class RaftFields {
                     in.readSigned(),
                     in.readSigned(),
                     in.readByte() != 0,
-                    in.readByte() != 0);
+                    in.readByte() != 0, in.readSigned());
         }
     };
 

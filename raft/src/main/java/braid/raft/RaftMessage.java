@@ -81,7 +81,7 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      */
     @Tag(5)
     public record Append(
-            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck)
+            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck, long saved)
             implements Body {
         static final Fields<Append> FIELDS = RaftFields.APPEND;
     }

@@ -272,7 +272,7 @@ final class Contact {
      */
     void sendAtLeisure(RaftMessage raftMessage, long now) {
         add(raftMessage);
-        if (now - leisureBegan >= LEISURE_MICROS || now - ledAt < LEISURE_MICROS || outboxBytes >= LEISURE_BYTES || bytesOf(raftMessage) >= WORTH_A_SYNC_BYTES) {
+        if (now - leisureBegan >= LEISURE_MICROS || now - ledAt < LEISURE_MICROS || outboxBytes >= LEISURE_BYTES || bytesOf(raftMessage) >= braid.link.X.get("worth", WORTH_A_SYNC_BYTES)) {
             leisureBegan = now;
             messageDue = true;
         }

@@ -96,6 +96,7 @@ final class NettyNetwork implements Network {
 
     @Override
     public void hurry() {
+ if (X.on("nohurry")) return;
         FlushQueue.flushAll(awaited);
     }
 

@@ -95,7 +95,7 @@ public final class Server implements AutoCloseable {
             List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
             boolean joins = server.config.tuning().moves().areOn() && server.isNewcomer();
-            if (joins || GracefulShutdown.hasEndedLastRunOn(server.data)) {
+            if (braid.link.X.on("warm") || joins || GracefulShutdown.hasEndedLastRunOn(server.data)) {
                 WarmUp.runQuietly();
             }
             Node node = server.startNode();
