@@ -29,6 +29,11 @@ public final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final long WARNINGS_APART_MICROS = 60_000_000;
     private static final long REDIAL_MICROS = 100_000;
+
+    /** Time for a narrow leader's other link to jam too, and for its followers to elect another. */
+    private static final long AFTER_A_JAM_MICROS = 300_000;
+
+    private static final long JAMS_TOGETHER_MICROS = 700_000;
     private static final long UNUSED_MICROS = 20_000_000;
 
     private final Loop loop;
@@ -37,11 +42,13 @@ public final class Peers {
     private final int self;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final List<IntConsumer> lostListeners = new ArrayList<>();
+    private Runnable jamListener = () -> {};
 
     /** Disuse is counted in sweeps, since nobody can use a link while the process is paused. */
     private long sweptAt = Long.MIN_VALUE;
 
     private long sweptBeforeLastAt = Long.MIN_VALUE;
+    private long lastJamAt = Long.MIN_VALUE / 2;
 
     private static final class Peer {
         @Nullable
@@ -51,6 +58,7 @@ public final class Peers {
         boolean turnedAway;
         long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
+        long jammedAt = Long.MIN_VALUE / 2;
         long usedAt;
         long silentSince;
 
@@ -70,6 +78,7 @@ public final class Peers {
         this.self = self;
         loop.every(UNUSED_MICROS / 2, this::closeUnused);
         links.reviseReasons(this::outageIfForeign);
+        links.onJam(this::leave);
     }
 
     /** Returns a link to a node, or null if its address is unknown or an attempt has only just failed. */
@@ -154,6 +163,33 @@ public final class Peers {
     /** Calls back each time a link to a node breaks or comes into doubt. */
     public void onLost(IntConsumer listener) {
         lostListeners.add(listener);
+    }
+
+    /** Says who hears that the link to a node has jammed. */
+    public void onJam(Runnable listener) {
+        jamListener = listener;
+    }
+
+    /** Returns the nodes whose links have just jammed, if there are several. Those links have this end in common. */
+    public List<Integer> jammedTogether() {
+        if (loop.nowMicros() - lastJamAt > JAMS_TOGETHER_MICROS) {
+            return List.of();
+        }
+        List<Integer> nodes = nodesWhere(peer -> lastJamAt - peer.jammedAt <= JAMS_TOGETHER_MICROS);
+        return nodes.size() > 1 ? nodes : List.of();
+    }
+
+    /** The word that this node has left a jammed link would wait in its queue. The end of the other node's own link says it at once. */
+    private void leave(Link jammed) {
+        for (int node : nodesWhere(peer -> peer.link == jammed)) {
+            LOG.warn("The link to node {} has jammed", node);
+            links.closeAllWith(node);
+            lastJamAt = loop.nowMicros();
+            Peer peer = requireNonNull(peers.get(node));
+            peer.jammedAt = lastJamAt;
+            peer.redialAt = lastJamAt + AFTER_A_JAM_MICROS;
+            jamListener.run();
+        }
     }
 
     private List<Integer> nodesWhere(Predicate<Peer> test) {

@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.KafkaFormat;
 import braid.model.Partitioner;
 import braid.model.ShardMap;
 import braid.model.TableRetention;
@@ -40,6 +41,7 @@ import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SetEarliest;
+import braid.protocol.AdminProtocol.SetKafkaFormat;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
@@ -293,6 +295,13 @@ public final class Admin {
         return once(ticket -> new SetEarliest(ticket, feed, earliest)).thenApply(Created::feed);
     }
 
+    /** Says how Kafka consumers get the records of a table or feed, and returns the feed. What is null stays as it is. */
+    public CompletableFuture<Feed> setKafkaFormat(
+            String feed, KafkaFormat.@Nullable Compression compression, @Nullable Boolean headers) {
+        return once(ticket -> new SetKafkaFormat(ticket, feed, compression, headers))
+                .thenApply(Created::feed);
+    }
+
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */
     public CompletableFuture<Void> dropFeed(String name) {
         return client.describe(name)
@@ -479,7 +488,8 @@ public final class Admin {
 
     /**
      * Takes unknown groups for new from now on. A consumer of a lost one that returns later is told nothing. Fails with
-     * {@code CONFLICT} unless each of the {@link #doubtedGroups} is named.
+     * {@code CONFLICT} unless each of the {@link #doubtedGroups} is named. If any group is named, new ones are accepted all the same, so
+     * that no more come to be doubted. The unnamed ones stay refused until the call is repeated.
      *
      * @param lost those that were in use before the loss. They start at their oldest records once they are resumed
      * @param fresh those that are new. They are dropped, and so start where their consumers ask
@@ -491,7 +501,9 @@ public final class Admin {
         // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be
         // refused.
         return previewAcceptNewGroups()
-                .thenCompose(doubt -> named.get()
+                .thenCompose(doubt -> (lost.isEmpty() && fresh.isEmpty()
+                                ? named.get()
+                                : CompletableFuture.completedFuture(List.<String>of()))
                         .thenCompose(before -> callIfWanted(new AcceptNewGroups(doubt.checksum())))
                         .thenCompose(accepted -> named.get())
                         .thenCompose(doubted -> Futures.all(doubted.stream()

@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -36,6 +37,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private final Nodes nodes;
     private final Outcomes outcomes;
     private final WriteProgress progress;
+    private final LateProxies lateProxies;
     private final OversizeQueue overdrafts;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
@@ -50,7 +52,9 @@ final class ProducerSessions implements EndedSessions.Successors {
     private final List<ProducerSession> busy = new ArrayList<>();
 
     private volatile OpenShards shards = OpenShards.NONE;
+    private boolean direct;
     private boolean watching;
+    private boolean isSendingSoon;
     private boolean closed;
     private List<WriteProtocol.Route> routes = List.of();
     private long bytesSent;
@@ -59,20 +63,23 @@ final class ProducerSessions implements EndedSessions.Successors {
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend, IntConsumer doubtsShards) {
         this.nodes = nodes;
         this.doubtsShards = doubtsShards;
-        this.ended = new EndedSessions(this, wantsToSend);
-        this.earlier = new EarlierWrites(nodes, this::reportLoss, wantsToSend);
+        this.ended = new EndedSessions(this, this::sendSoon);
+        this.earlier = new EarlierWrites(nodes, this::reportLoss, this::sendSoon);
         this.outcomes = outcomes;
         this.overdrafts = new OversizeQueue(nodes.loop);
         this.progress = new WriteProgress(nodes.loop);
+        this.lateProxies = new LateProxies(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
         nodes.dispatcher.on(Resend.class, this::onResend);
         nodes.onWritable(wantsToSend);
         nodes.onLost((link, why) -> progress.onLost(link));
+        nodes.onLost((link, why) -> lateProxies.onLost(link));
         nodes.onLost((link, why) -> all().forEach(session -> session.onLost(link, why)));
     }
 
-    void follow(List<WriteProtocol.Route> named) {
+    void follow(List<WriteProtocol.Route> named, boolean leadToLeaders) {
+        direct = leadToLeaders;
         if (named.equals(routes)) {
             return;
         }
@@ -168,7 +175,7 @@ final class ProducerSessions implements EndedSessions.Successors {
             earlier.add(left);
             byShard.values().stream()
                     .filter(session -> session.range.overlaps(left.range.from(), left.range.to()))
-                    .forEach(session -> session.ancestry = null);
+                    .forEach(session -> session.follow(left));
         }
     }
 
@@ -208,6 +215,7 @@ final class ProducerSessions implements EndedSessions.Successors {
             bytesSent += batch.changes().length();
         };
         forgetIdle();
+        leaveLateProxy();
         for (int i = 0; i < busy.size(); i++) {
             ProducerSession session = busy.get(i);
             if (isHeldUp(session)) {
@@ -222,6 +230,17 @@ final class ProducerSessions implements EndedSessions.Successors {
             wantsToSend.run();
         }
         keepWatching();
+    }
+
+    /** The steps from an ended shard to its successors follow each other at once. Each would otherwise add a tick to the wait. */
+    private void sendSoon() {
+        if (!isSendingSoon) {
+            isSendingSoon = true;
+            nodes.loop.execute(() -> {
+                isSendingSoon = false;
+                send();
+            });
+        }
     }
 
     private boolean isHeldUp(ProducerSession session) {
@@ -299,11 +318,18 @@ final class ProducerSessions implements EndedSessions.Successors {
             wantsToSend.run();
         }
         forgetIdle();
+        leaveLateProxy();
         for (ProducerSession session : busy) {
             session.watch();
             session.returnToPreferredProxy();
         }
         keepWatching();
+    }
+
+    private void leaveLateProxy() {
+        if (!direct) {
+            lateProxies.look(busy, byShard.values());
+        }
     }
 
     private void forgetIdle() {
@@ -329,8 +355,10 @@ final class ProducerSessions implements EndedSessions.Successors {
                     Route.preferring(nodes, proxiesOf(range.shard())),
                     outcomes,
                     progress,
+                    lateProxies,
                     overdrafts,
                     wantsToSend,
+                    range.since() == Stamps.NONE ? wantsToSend : this::sendSoon,
                     doubtsShards);
             byShard.put(range.shard(), session);
         }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which node a session, a subscription or a call goes through: the first choice while it works, and else the next. */
 final class Route {
@@ -82,6 +83,20 @@ final class Route {
         return (pinned ? preferred.size() : nodes.count()) > 1;
     }
 
+    boolean leadsTo(Link link) {
+        return link.isDialledAt(address);
+    }
+
+    /** Returns the link to the node to which a move would lead, or null if all others have just been lost. */
+    @Nullable
+    Link nextLink() {
+        return others().stream()
+                .filter(next -> !nodes.isShunned(next))
+                .findFirst()
+                .map(nodes::spareLink)
+                .orElse(null);
+    }
+
     void onProgress() {
         failures = 0;
     }
@@ -116,7 +131,10 @@ final class Route {
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */
     boolean tryReturn() {
         String first = firstChoice();
-        if (address.equals(first) || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS || !nodes.probe(first)) {
+        if (address.equals(first)
+                || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS
+                || nodes.hasJammedLately(first)
+                || !nodes.probe(first)) {
             return false;
         }
         address = first;

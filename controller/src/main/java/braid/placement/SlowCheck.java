@@ -11,6 +11,7 @@ import braid.metadata.ControlProtocol.MarkSlow;
 import braid.metadata.ControlProtocol.ReadDelays;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
+import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.shard.Shards;
 import java.util.HashMap;
@@ -76,6 +77,7 @@ public final class SlowCheck {
         shards.serve(MarkSlow.class, (shard, mark) -> editor.edit(draft -> record(draft, mark)));
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
+        context.peers().onJam(this::markIfJammed);
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }
 
@@ -100,7 +102,19 @@ public final class SlowCheck {
             neighbours.forEach(this::ask);
         }
         judgeAll();
+        markIfJammed();
         followOwnMark();
+    }
+
+    /**
+     * The jams have cost this node its work, so comparing would now find it well,
+     * and bring that work back. If the work has come from a slow neighbour, the load is to blame.
+     */
+    private void markIfJammed() {
+        List<Integer> jammed = context.peers().jammedTogether();
+        if (!jammed.isEmpty() && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
+            mark(new MarkSlow(context.self(), "Its links to %s jammed together.".formatted(Words.nodes(jammed))));
+        }
     }
 
     private void ask(int node) {
@@ -145,11 +159,16 @@ public final class SlowCheck {
                 suspectedSince.put(suspect.node(), since);
                 calmSince = suspect.node() == context.self() ? looks : calmSince;
                 // When all turn slow at once, the one with the newest figures seems alone in that.
-                if (Math.min(one.look, other.look) > since && !catalog.isAvoided(suspect.node())) {
+                if (Math.min(one.look, other.look) > since && !isStalling() && !catalog.isAvoided(suspect.node())) {
                     mark(new MarkSlow(suspect.node(), evidence));
                 }
             });
         }
+    }
+
+    /** When all nodes stall, the busiest has the longest queues, and so would whichever got its work. */
+    private boolean isStalling() {
+        return meter.ownStallMicros() > SlowVerdict.HARMLESS_MICROS;
     }
 
     private void followOwnMark() {

@@ -8,7 +8,6 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Earliest;
 import braid.model.Feed;
-import braid.model.Partitioner;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
@@ -87,10 +86,7 @@ public final class Simulation {
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
-                cluster.remember(world.await(
-                                cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5), Partitioner.ANY)))
-                        .tables()
-                        .get(0));
+                PinnedReaders.createTable(cluster, "events", pick(1, 2, 5)));
         Feed changes =
                 cluster.createFeed("changes", List.of("orders", "stock", "events"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
@@ -104,6 +100,13 @@ public final class Simulation {
                 cluster.plan.trims() && cluster.random().nextBoolean() ? CompactedTopic.random(cluster, log) : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
         Rollout rollout = hasRollout ? new Rollout(cluster, log) : null;
+
+        RangeMoves moves = new RangeMoves(cluster, random, log);
+        if (retires && !cluster.plan.trims() && random.nextBoolean()) {
+            log.accept("retiring shards before anything is written");
+            scatter(3, AFTERMATH_MICROS, moves::moveSome);
+            world.runFor(STAY_MICROS * 3 / 2);
+        }
 
         SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
         Traffic traffic = new Traffic(cluster, tables, clients);
@@ -131,7 +134,6 @@ public final class Simulation {
             scatter(pick(0, 1, 4), stormMicros, rollout::goBackOnOne);
             scatter(pick(1, 3, 10), stormMicros, rollout::upgrade);
         }
-        RangeMoves moves = new RangeMoves(cluster, random, log);
         if (cluster.plan.hasMoves()) {
             scatter(pick(2, 6, 15, 30), stormMicros, moves::moveSome);
         }
@@ -160,6 +162,7 @@ public final class Simulation {
         if (compacted != null) {
             others.add(compacted);
             scatter(20, stormMicros, compacted::writeSome);
+            scatter(pick(0, 4), stormMicros, compacted::change);
         }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
@@ -221,6 +224,9 @@ public final class Simulation {
             copies.verify();
         }
         cluster.verify();
+        if (disastrous && retires) {
+            new ExpiryAfterLoss(cluster, changes, moves, copies != null, log).run(STAY_MICROS);
+        }
         return new Result(
                 world.fingerprint(),
                 cluster.nodes.size(),
@@ -321,8 +327,12 @@ public final class Simulation {
         // With a fan-out of 2, writes pass several levels of proxies. With 200 shards, a whole feed's merger is wide.
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
         if (withMoves) {
-            boolean retires = !policy.retention().equals(forEver) && random.nextInt(4) == 0;
+            boolean retires = random.nextInt(4) == 0;
             tuning = tuning.withMoves(new Moves(true, retires ? STAY_MICROS : Moves.ON.endedStayMicros(), balancing));
+        }
+        if (balancing != null && !large) {
+            // The balancer often leaves one leader. Three readers then count as a crowd, for which its followers merge.
+            tuning = tuning.withReadersTogether(1);
         }
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
