@@ -46,8 +46,11 @@ final class Outbox {
     /** As much as an intake's open rounds hold, and the next. */
     private static final long SENT_BYTES = 3L * KafkaProtocol.PRODUCE_BYTES;
 
-    /** With so many requests unanswered, an intake is no quicker for more. */
-    private static final int SENT_REQUESTS = 8;
+    /** So many requests may be unanswered at once. Further ones keep apart, so that each of an intake's rounds finds the latest batches. */
+    private static final int PROMPT_REQUESTS = 8;
+
+    private static final long APART_MICROS = 1_000;
+    private static final int SENT_REQUESTS = 64;
 
     private static final long STALL_PAUSE_MICROS = 50_000;
 
@@ -86,6 +89,8 @@ final class Outbox {
         /** Until when a request that has failed still counts as owed. */
         long owedUntil = Long.MIN_VALUE;
 
+        long lastSentAt;
+        boolean keepsApart;
         boolean isWatched;
         boolean awaitsSuccessors;
 
@@ -215,7 +220,8 @@ final class Outbox {
                     && queue.late.isEmpty()
                     && !queue.unsent.isEmpty()
                     && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
-                    && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES) {
+                    && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES
+                    && !mustKeepApart(queue)) {
                 // The deadline is fixed first, so that a pause in between is noticed.
                 LeaderTime deadline = queue.deadlines.next();
                 if (context.isWaking()) {
@@ -230,6 +236,21 @@ final class Outbox {
                 watch(queue);
             }
         });
+    }
+
+    private boolean mustKeepApart(ToIntake queue) {
+        long early = queue.lastSentAt + APART_MICROS - loop.nowMicros();
+        if (queue.sent.size() < PROMPT_REQUESTS || early <= 0) {
+            return false;
+        }
+        if (!queue.keepsApart) {
+            queue.keepsApart = true;
+            loop.schedule(early, () -> {
+                queue.keepsApart = false;
+                flush();
+            });
+        }
+        return true;
     }
 
     private boolean isSilent(IntakeId intake, ToIntake queue) {
@@ -297,6 +318,7 @@ final class Outbox {
             queue.owingSince = sentAt;
         }
         queue.sent.add(load);
+        queue.lastSentAt = sentAt;
         load.entries.forEach(entry -> entry.errand.onSent(queue.deadlines.lapseAt()));
         List<ProducerBatch> batches = load.entries.stream().map(Entry::batch).toList();
         Futures.whenDone(
