@@ -1,6 +1,6 @@
 # The wait through Kafka
 
-The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was halved.
+The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was about halved in single runs. The released code was not timed, and 0.6.1 was not run beside it.
 
 All figures are from three nodes and their clients on one machine of 32 cores that ran nothing else, with one disk. Every delivery was checked. Times are p50 / p99 in ms.
 
@@ -81,6 +81,19 @@ Each node's loop is 72 to 81% busy, so every hop queues, and the tick cannot fal
 
 Each frontend asks 4,000 questions a second for only 8 consumers, and each question passes a node's loop up to five times.
 
+### Every run with the wider window
+
+These are of variants before the fields by hand, so none is of the released code. Four of the seven runs on hashed tables had a pause in the generator's collector, whose cause was not found.
+
+| Variant | Wait | The generator's collector, ms |
+| --- | --- | --- |
+| Prompt parts | 29.6 / 47.6 | 14 |
+| The quicker question, which is nearest to the release | 28.9 / 88.6 | 72 |
+| Both, with a profiler | 33.8 / 958.5 | 860 |
+| The patch's window of 64, prompt parts and three open rounds | 42.0 / 1,056.8 | 986 |
+| Both, and a round every 6 ms; with syncs that do not wait | 32.4 / 85.5; 30.7 / 50.7 | 92; 12 |
+| Both, on a pinned topic, with a profiler | 20.4 / 40.4 | 17 |
+
 ## Sixty teams
 
 ```
@@ -89,11 +102,11 @@ bench/kafka/run $K --braid-door both --kafka producer.linger.ms=5 --kafka consum
 
 On hashed tables, after 16 s of warm-up, the wait was 586 / 4,620, on 8.0 + 18.9 cores. The machine is full: no loop of a node got half a core, and a commit took 7.6 / 35. The clients take half as much again as against Kafka.
 The likely reasons are three headers on each record, which the checker needs, and LZ4; they were not timed apart. The frontends' threads spent 22% on compressing and 19% on encoding.
-The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsync. With 32 partitions, 0.6.1 once had 2,490 / 9,699.
+Sixty teams on a pinned topic, which is what Apache Kafka's rows have, were not run. The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsync. With 32 partitions, 0.6.1 once had 2,490 / 9,699.
 
 ## A cold consumer
 
-[An independent record](independent-record.md) saw a new Java consumer wait 1.1 to 3.9 s on a new cluster. No timer or lost message is behind that. Both sides are cold, and opening takes many steps in a row.
+[An independent record](independent-record.md) saw a new Java consumer wait 1.1 to 3.9 s on a new cluster. Both sides are cold, and opening takes many steps in a row.
 
 | On three shared cores | The client | The node |
 | --- | --- | --- |
@@ -102,6 +115,10 @@ The two settings alone take 15 of the 20 ms, and Apache Kafka has 29 without fsy
 
 So on a starved machine most of it is Braid's. A partition that is behind had its offset claimed and found, its end found, its age searched for and its reader opened, one after the other.
 The end and the age only decide its turn for a place, so they are now skipped while one is free. With 10 ms on each hop of the simulation, the first records take 0.45 s instead of 0.65.
+
+**That does not mend it on a starved machine.** In four runs of the record with this change, on three cores and with a load of about 100 around them, the longest of the first fetches took 1.4, 0.6, 1.2 and 0.8 s, and one run missed its second.
+Two of them were traced. No hold ran out. In the slower one the claims took 1.4 s, the search for the offset 0.3 to 0.5, opening the reader 0.1 to 0.2, and its first page 0.1 to 0.2. The claims were not traced further.
+The library's writes took up to 0.25 to 0.73 s in those clusters' calm spans, so each step costs about what any other request does there.
 
 [Kafka's classes in the archive](../experiments/kafka-classes/README.md) took the node's part on idle nodes from 0.23 to 0.32 s down to 0.15 to 0.22, which did not pay for a slower installation.
 
