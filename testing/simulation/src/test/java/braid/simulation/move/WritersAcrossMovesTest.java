@@ -1,5 +1,6 @@
 package braid.simulation.move;
 
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +18,7 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.WriteProtocol;
 import braid.shard.Registers;
 import braid.shard.Shard;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster;
 import braid.simulation.SimHttp;
@@ -106,6 +108,50 @@ class WritersAcrossMovesTest extends Story {
                     .isEqualTo(i + 2);
             pass(1);
         }
+    }
+
+    @Test
+    void aWriterHearsOfItsLossAtItsNextWriteAfterTwoRestores() {
+        assertThat(isToldAtItsNextWrite(false)).isTrue();
+    }
+
+    @ExpectedToFail
+    void aWriterHearsOfItsLossAtItsNextWriteThoughTwoRestoresGaveANumberTwice() {
+        assertThat(isToldAtItsNextWrite(true)).as(SYMPTOM).isTrue();
+    }
+
+    /** A restore undoes a split and a write to its upper half. The shard then moves whole, and the writer writes to the lower half. */
+    private boolean isToldAtItsNextWrite(boolean getsTheLowerHalfsNumber) {
+        start(new SimCluster.Plan(3, 1, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 60, 1);
+        String lower = keyWhosePartition(partition -> partition == 0);
+        String upper = keyWhosePartition(partition -> partition == 59);
+        var backup = backUp();
+        restore(backup, Duration.ZERO);
+        int wanted = firstSuccessorOf(0, 2) + (getsTheLowerHalfsNumber ? 0 : 2);
+        Writer own = cluster.client(cluster.newHost("writer")).writer();
+        world.await(own.put("orders", upper, "lost"));
+        pass(1);
+        int shard;
+        do { // Each restore leaves out a random count of numbers.
+            restore(backup, Duration.ZERO);
+            shard = firstSuccessorOf(0, 1);
+        } while (shard > wanted || shard < wanted - 30);
+        while (shard < wanted) {
+            shard = firstSuccessorOf(shard, 1);
+        }
+
+        var next = own.put("orders", lower, "later");
+        await(next::isDone);
+        boolean isTold = next.isCompletedExceptionally();
+        var refused = isTold ? next : own.put("orders", upper, "refused");
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(refused));
+        return isTold;
+    }
+
+    private int firstSuccessorOf(int shard, int parts) {
+        var admin = cluster.operator.admin();
+        var move = world.await(admin.moveShards(List.of(shard), parts, List.of()));
+        return move.to().get(0);
     }
 
     @Test
