@@ -16,3 +16,25 @@ The fix had no test. `JournalTest.aPurgeIsDoneOnceItsOwnFilesAreBlankThoughAnoth
 So nothing is listed, and the manual's minute stays.
 
 My first guess was an idle node that released nothing until the purge that comes 60 s after its start. The first trace showed the segments' numbers rising every second.
+
+## A number that two restores gave twice
+
+Seed 89001080 with `--moves` had an excuse in the check, which was taken out again. The bug is open, and is listed with a scenario in `WritersAcrossMovesTest`.
+
+My first scenario restored twice and moved once after each, and the writer was told in time. Each restore leaves out a random count of numbers, so the shards were 286 and 338.
+The scenario now restores and moves until the numbers meet. The writer's next write then succeeds, and only a write to the lost slots gets `WRITER_FORGOTTEN`. With another number, as in its twin, the first write gets it.
+
+## The campaigns
+
+| Code | Seeds | Result |
+| --- | --- | --- |
+| bf019341, the default mix | From 92000000 | 2,000 had passed and none had failed when this was written. |
+| bf019341, with `-Dbraid.erasures=true` | 200 from 93000000 | All passed. |
+
+Both ran before 1bd6fc22 took back the cut of a table, so neither is of exactly the released code.
+Seed 89200789, a needless notice of removed changes, was not replayed. It has the symptom of a listed bug.
+
+## A second reading of `TickTest`
+
+The test compared the sixth and seventh second under a crowd. It now watches sixteen, which had 334, 286, 285, 284, 286, 285, 323 and then 331 to 334 pages.
+It is stricter in that every second must be in range, and fourteen must hold steady. It is looser in that it allows one step in the seventh second, in either direction. A tick that keeps swinging still fails it.
