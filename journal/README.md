@@ -216,6 +216,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [flaky-tests](flaky-tests.md) | Tests that failed now and then |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
 | [second-reading](second-reading.md) | A second reading of the tests that changed after 0.6.1 |
+| [seeds-of-070](seeds-of-070.md) | Fresh seeds on the release |
 | [seeds-with-moves](seeds-with-moves.md) | Fresh seeds with moves, and why moves stay off |
 | [erasing-independent-test](erasing-independent-test.md) | An independent test of erasing |
 | [seeds-after-060](seeds-after-060.md) | Fresh seeds after the fixes to 0.6.0 |
