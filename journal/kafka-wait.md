@@ -1,6 +1,6 @@
 # The wait through Kafka
 
-The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was about halved in single runs. The released code was not timed, and 0.6.1 was not run beside it.
+The aims were a p99 of 25 ms for default producers and consumers at 50,000 a second, and 20 ms for sixty teams at Tidewell's rate. **Both are missed.** The first wait was about halved in single runs. [Three later runs beside 0.6.1](release-070.md) had a shorter median, and a longer p99 in two.
 
 All figures are from three nodes and their clients on one machine of 32 cores that ran nothing else, with one disk. Every delivery was checked. Times are p50 / p99 in ms.
 
