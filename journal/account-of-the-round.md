@@ -9,7 +9,7 @@ So "fixed" is the fixer's record. [The last session](last-fixes-after-060.md) ha
 | Open | It was worked on, and is still there. |
 | Shown to be unfixable | An entry argues that a fix would break another promise. It says whether anyone has checked that. |
 | Not reached | Nothing records a fix or an attempt. Most such rows were only read, and never reproduced. |
-| Listed | It is in the README's [known issues](../docs/known-issues.md). |
+| Listed | It is in the README's [known issues](../README.md#known-issues). |
 
 | | Fixed | In part | Open | Not reproduced | Shown to be unfixable | Not reached |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -59,7 +59,7 @@ Nothing ran on separate servers or beside Apache Kafka. The one machine for benc
 ## Wrong answers
 
 Fixed, each with a test: [three of the salvage, Kafka offsets and rolled-back cursors after a retirement](losses-and-retired-shards.md), a Kafka reset to a skipped record, and two that an
-[independent test](kafka-independent-test.md) found in the new Kafka features. The older ones in the [list](../docs/known-issues.md) were not worked on. Two that were only read from the code are not listed:
+[independent test](kafka-independent-test.md) found in the new Kafka features. The older ones in the [list](../README.md#known-issues) were not worked on. Two that were only read from the code are not listed:
 after a forced recovery, deleted Kafka records may be readable again at new offsets, and acknowledgements may name a lost start.
 
 ## Seeds

@@ -10,7 +10,7 @@ import java.util.List;
 /** The messages of a link itself. Tags 1 to 9. */
 public final class LinkProtocol implements Vocabulary.Protocol {
     /** The newest cluster version that this release speaks. A release that adds to any format raises it by one. */
-    public static final int VERSION = 8;
+    public static final int VERSION = 9;
     /** It is never above the previous release's {@link #VERSION}, so that the two run side by side. */
     public static final int OLDEST_VERSION = 8;
     /** Stands for the node id of a client. */

@@ -60,7 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1", "0.7.0"})
 final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");

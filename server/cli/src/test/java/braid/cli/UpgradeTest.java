@@ -31,7 +31,7 @@ final class UpgradeTest {
     private Shell shell = new Shell("");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1", "0.7.0"})
     void whatAReleaseStoredOpensWhole(String release) throws IOException, InterruptedException {
         try (LocalCluster cluster = start(release)) {
             shell = new Shell(cluster.servers());

@@ -34,7 +34,7 @@ public @interface ExpectedToFail {
                 throw failure;
             }
             throw new AssertionError(
-                    "The bug seems to be fixed. Make this an ordinary test, and remove it from docs/known-issues.md.");
+                    "The bug seems to be fixed. Make this an ordinary test, and remove it from the README.");
         }
     }
 }
