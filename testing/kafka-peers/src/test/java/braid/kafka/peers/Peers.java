@@ -221,8 +221,7 @@ abstract class Peers {
 
     /** Checks the promise that an open bug breaks. That is expected to fail. */
     static void expectToFail(Runnable promise) {
-        assertThrows(
-                AssertionError.class, promise::run, "The bug seems to be fixed. Remove it from the README.");
+        assertThrows(AssertionError.class, promise::run, "The bug seems to be fixed. Remove it from the README.");
     }
 
     /** Shortens the retention until every shard has trimmed a table that was written last. */
