@@ -12,8 +12,10 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Collectors;
 
 /** A connection to a source's database. All of them print a value in the same way, whatever the server's defaults. */
 final class Database implements AutoCloseable {
@@ -24,8 +26,15 @@ final class Database implements AutoCloseable {
 
     private static final String SETTINGS = """
             SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = iso_8601; SET extra_float_digits = 3;
-            SET bytea_output = hex; SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off;
+            SET bytea_output = hex; SET search_path = pg_catalog; SET row_security = off;
             SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local; SET jit = off""";
+
+    /** Money is stored without its scale, so the locale C prints it rightly only if the database's own has two decimals too. */
+    private static final String PIN_CURRENCY = """
+            SELECT set_config('lc_monetary',
+                CASE scale(1::money::numeric) WHEN 2 THEN 'C' ELSE current_setting('lc_monetary') END, false)""";
+
+    private static final String DATA_EXCEPTION = "22";
 
     interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
@@ -48,11 +57,28 @@ final class Database implements AutoCloseable {
                 options);
         try {
             execute(SETTINGS);
+            pinCurrency();
             MessageLimit.impose(connection);
         } catch (SQLException e) {
             close();
             throw e;
         }
+    }
+
+    private void pinCurrency() throws SQLException {
+        try {
+            execute(PIN_CURRENCY);
+        } catch (SQLException e) {
+            if (!isBadData(e)) {
+                throw e;
+            }
+            execute("SET lc_monetary = 'C'"); // The database's encoding lacks the currency's sign.
+        }
+    }
+
+    /** Returns whether the server could not convert some value. */
+    static boolean isBadData(SQLException e) {
+        return String.valueOf(e.getSQLState()).startsWith(DATA_EXCEPTION);
     }
 
     static Database forQueries(SourceConfig source) throws SQLException {
@@ -109,14 +135,34 @@ final class Database implements AutoCloseable {
     }
 
     <T> List<T> rows(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
-        try (PreparedStatement statement = prepare(sql, List.of(parameters));
-                ResultSet result = statement.executeQuery()) {
-            List<T> rows = new ArrayList<>();
-            while (result.next()) {
-                rows.add(reader.read(result));
+        return rowsInPages(0, sql, reader, parameters);
+    }
+
+    /** Keeps each answer below the {@link MessageLimit}. Outside a transaction, the driver fetches all rows at once. */
+    <T> List<T> rowsInPages(int pageRows, String sql, RowReader<T> reader, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = prepare(sql, List.of(parameters))) {
+            statement.setFetchSize(pageRows);
+            try (ResultSet result = statement.executeQuery()) {
+                List<T> rows = new ArrayList<>();
+                while (result.next()) {
+                    rows.add(reader.read(result));
+                }
+                return rows;
             }
-            return rows;
         }
+    }
+
+    /** Returns the text of an array, for a parameter. */
+    static String arrayOf(Collection<Long> numbers) {
+        return numbers.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+    }
+
+    Snapshot snapshot() throws SQLException {
+        return row("SELECT pg_current_snapshot()", row -> Snapshot.parse(row.getString(1)));
+    }
+
+    int majorVersion() throws SQLException {
+        return connection.getMetaData().getDatabaseMajorVersion();
     }
 
     <T> T row(String sql, RowReader<T> reader, Object... parameters) throws SQLException {

@@ -39,8 +39,19 @@ public record DatabaseUrl(String user, String host, int port, String database, M
                 tls.put(parts[0], decode(parts[1]));
             }
         }
+        if (tls.containsKey("sslrootcert")) {
+            tls.replace("sslmode", "require", "verify-ca"); // As libpq does. The driver would check nothing.
+        }
         return new DatabaseUrl(
                 decode(url.group("user")), url.group("host"), port, decode(url.group("database")), Map.copyOf(tls));
+    }
+
+    /** Refuses an option that would have no effect. */
+    void requireNoIdleOption() {
+        if (tls.containsKey("sslrootcert") && !tls.getOrDefault("sslmode", "").startsWith("verify-")) {
+            throw invalid("With this sslmode, the server would not be checked against sslrootcert."
+                    + " Put sslmode=verify-full or sslmode=verify-ca in the database's URL.");
+        }
     }
 
     private static String decode(String part) {

@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Finds what keeps a database from being captured, and changes nothing. */
 public final class SourceCheck {
@@ -36,6 +37,7 @@ public final class SourceCheck {
 
     /** Throws unless a new source can capture all its tables, and would take no other's slot. */
     public static void requireNew(SourceConfig source) throws SQLException {
+        source.url().requireNoIdleOption();
         requireNone(problems(source));
         try (Database database = Database.forQueries(source)) {
             if (Slot.find(database, source).isPresent()) {
@@ -52,7 +54,7 @@ public final class SourceCheck {
 
     private static void requireNone(List<String> problems) {
         if (!problems.isEmpty()) {
-            throw new SourceException(SourceException.Kind.NOT_READY, String.join(" ", problems));
+            throw new SourceException(SourceException.Kind.NOT_READY, String.join("\n", problems));
         }
     }
 
@@ -121,13 +123,21 @@ public final class SourceCheck {
     }
 
     private void checkTables(Database database, boolean each) throws SQLException {
-        Publication.find(database, source).flatMap(Publication::problem).ifPresent(problems::add);
-        List<TableSurvey.Finding> tables = new TableSurvey(database, source).all();
-        if (tables.isEmpty()) {
+        Optional<Publication> publication = Publication.find(database, source);
+        publication.flatMap(Publication::problem).ifPresent(problems::add);
+        TableSurvey.Result survey = new TableSurvey(database, source).all();
+        if (survey.findings().isEmpty()) {
             problems.add("No table matches " + String.join(" or ", source.tables()) + ". Correct the pattern.");
+        } else if (each) {
+            problems.addAll(source.idlePatterns(new TableSurvey(database, source).allNames()));
         }
-        if (each) {
-            tables.forEach(table -> table.problem().ifPresent(problems::add));
+        if (!each) {
+            return;
         }
+        if (publication.isEmpty() && survey.findings().stream().anyMatch(TableSurvey.Finding::needsSuperuser)) {
+            problems.add("Some tables belong to a superuser, who must publish them. Run CREATE PUBLICATION %s; ALTER PUBLICATION %s OWNER TO %s."
+                    .formatted(source.slot(), source.slot(), quote(source.url().user())));
+        }
+        survey.findings().forEach(found -> problems.addAll(found.problems()));
     }
 }

@@ -1,6 +1,11 @@
 package braid.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition, from the database's catalog.
@@ -11,6 +16,7 @@ import java.util.List;
  * @param membership changes when the table enters the publication, and is 0 while it is outside
  * @param columns all but the generated ones, which pgoutput does not send
  * @param key the columns of its primary key, in the index's order
+ * @param stamps null if release 0.7.0 stored the table
  */
 public record Table(
         String id,
@@ -21,7 +27,8 @@ public record Table(
         long file,
         long membership,
         List<Column> columns,
-        List<String> key) {
+        List<String> key,
+        @Nullable Stamps stamps) {
 
     /**
      * One of a table's columns.
@@ -32,35 +39,123 @@ public record Table(
     public record Column(
             int number, String name, long typeOid, String type, long collation, long version, boolean filledIn) {}
 
-    /** Returns whether rows may have changed since the earlier definition with no change in the slot to say so. */
-    boolean needsCopyAfter(Table earlier) {
-        if (oid != earlier.oid || membership != earlier.membership || !key.equals(earlier.key)) {
-            return true;
-        }
-        return columns.stream().anyMatch(column -> valuesMayDiffer(column, earlier));
+    /**
+     * What moves with a migration even if a later one undoes it.
+     *
+     * @param keyConstraint the OID of the primary key
+     * @param highestColumn the highest column number so far, also of a dropped or generated one
+     * @param ancestry the tables that it is a partition of, with the transactions that attached it; or empty
+     * @param rootMembership as {@code membership}, for the root of a partition
+     * @param types for each of its types that has any, a digest of the enums' labels and composites' attributes in it
+     * @param currency the locale in which its money is printed, unless that is C or it has none
+     */
+    public record Stamps(
+            long keyConstraint,
+            int highestColumn,
+            String ancestry,
+            long rootMembership,
+            Map<Long, String> types,
+            String currency) {}
+
+    /** A table of which no more is known. */
+    public Table(
+            String id,
+            String schema,
+            String name,
+            List<String> root,
+            long oid,
+            long file,
+            long membership,
+            List<Column> columns,
+            List<String> key) {
+        this(id, schema, name, root, oid, file, membership, columns, key, null);
     }
 
-    private boolean valuesMayDiffer(Column column, Table earlier) {
+    /**
+     * Returns whether the rows that were passed on under the earlier definition are sure to be right under this one. Of all changes
+     * to the columns, only appending some without a value leaves them so.
+     */
+    boolean continues(Table earlier) {
+        int kept = earlier.columns.size();
         boolean rewritten = file != earlier.file;
-        for (Column old : earlier.columns) {
-            if (old.number == column.number || old.name.equals(column.name)) {
-                return old.number != column.number
-                        || !old.name.equals(column.name)
-                        || !old.type.equals(column.type)
-                        || (old.collation != column.collation && key.contains(column.name)) // A copy's order.
-                        || (rewritten && old.version != column.version);
-            }
-        }
-        return rewritten || column.filledIn;
+        int highest = earlier.stamps == null ? earlier.columns.get(kept - 1).number : earlier.stamps.highestColumn;
+        return oid == earlier.oid
+                && (membership == earlier.membership || earlier.wasAdopted())
+                && key.equals(earlier.key)
+                && hasStampsOf(earlier)
+                && columns.size() >= kept
+                && IntStream.range(0, kept).allMatch(i -> isSame(columns.get(i), earlier.columns.get(i), rewritten))
+                && columns.stream()
+                        .skip(kept)
+                        .allMatch(added -> added.number > highest && !added.filledIn && !rewritten);
+    }
+
+    private boolean isSame(Column column, Column old, boolean rewritten) {
+        return old.number == column.number
+                && old.name.equals(column.name)
+                && old.typeOid == column.typeOid
+                && old.type.equals(column.type)
+                && (old.collation == column.collation || !key.contains(column.name)) // A copy's order.
+                && (old.version == column.version || !rewritten);
+    }
+
+    /** A table without stamps takes on the first that it gets, but its money was printed in the locale C. */
+    private boolean hasStampsOf(Table earlier) {
+        Stamps now = requireNonNull(stamps);
+        Stamps was = earlier.stamps;
+        return was == null
+                ? now.currency.isEmpty()
+                : now.keyConstraint == was.keyConstraint
+                        && now.currency.equals(was.currency)
+                        && hasStayedInPlaceSince(earlier)
+                        && !isRelabelledSince(earlier);
+    }
+
+    boolean hasStayedInPlaceSince(Table earlier) {
+        return root.equals(earlier.root)
+                && (earlier.stamps == null || requireNonNull(stamps).ancestry.equals(earlier.stamps.ancestry));
+    }
+
+    /** Returns whether an enum or a composite type that the table had already has been altered. */
+    boolean isRelabelledSince(Table earlier) {
+        Map<Long, String> now = requireNonNull(stamps).types;
+        return earlier.stamps != null
+                && earlier.stamps.types.entrySet().stream()
+                        .anyMatch(was ->
+                                !now.getOrDefault(was.getKey(), was.getValue()).equals(was.getValue()));
+    }
+
+    /** Returns whether it has an enum or a composite type that it lacked before, and of whose past nothing is known. */
+    boolean hasNewLabelsSince(Table earlier) {
+        return earlier.stamps != null
+                && !earlier.stamps.types.keySet().containsAll(requireNonNull(stamps).types.keySet());
+    }
+
+    /** Returns whether it shares its keys with the other partitions of its root. */
+    boolean sharesKeys() {
+        return !root.get(1).equals(name) || !root.get(0).equals(schema);
+    }
+
+    /** Returns whether a captured table is a partition that no survey has seen yet, and that is published only by its root. */
+    boolean wasAdopted() {
+        return membership == 0;
+    }
+
+    long rootMembership() {
+        return stamps == null ? 0 : stamps.rootMembership;
+    }
+
+    Table withRoot(List<String> other) {
+        return new Table(id, schema, name, other, oid, file, membership, columns, key, stamps);
+    }
+
+    Table withMembership(long other) {
+        return new Table(id, schema, name, root, oid, file, other, columns, key, stamps);
     }
 
     /** Returns whether a user's text is its id, or its or its root's schema and name with a dot between. */
     public boolean isCalled(String text) {
-        return text.equals(id) || plainNames().contains(text);
-    }
-
-    List<String> plainNames() {
-        return List.of(schema + "." + name, String.join(".", root));
+        return text.equals(id) || text.equals(schema + "." + name) || text.equals(String.join(".", root));
     }
 
     boolean looksLike(Table other) {
@@ -69,10 +164,6 @@ public record Table(
 
     private List<List<String>> signature() {
         return columns.stream().map(column -> List.of(column.name, column.type)).toList();
-    }
-
-    String typeOf(String column) {
-        return columns.get(layout().names().indexOf(column)).type;
     }
 
     Layout layout() {

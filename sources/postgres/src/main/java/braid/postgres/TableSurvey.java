@@ -1,29 +1,62 @@
 package braid.postgres;
 
-import static braid.postgres.Database.quote;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
-/** Reads the definitions of a source's tables, and keeps its publication in step with them. */
+/**
+ * Reads the definitions of a source's tables from the catalog, and takes no lock on them. Each partition of a partitioned table
+ * counts as a table, so that attaching and dropping one is noticed.
+ */
 final class TableSurvey {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int NAMES_PER_PAGE = 10_000;
 
-    /** Each partition of a partitioned table counts as a table, so that attaching and dropping one is noticed. */
-    private static final String TABLES = """
-            SELECT format('%I.%I', n.nspname, c.relname) AS id, n.nspname, c.relname, c.oid, c.relfilenode,
-                   r.oid AS membership,
-                   coalesce((SELECT ARRAY[nspname, relname]::text[] FROM pg_class top
-                       JOIN pg_namespace ON pg_namespace.oid = top.relnamespace
-                       JOIN pg_index ON indrelid = top.oid AND indisprimary
-                       WHERE c.relispartition AND top.oid = pg_partition_root(c.oid)),
-                       ARRAY[n.nspname, c.relname]::text[]) AS root,
+    /** A table can have 1,600 columns. */
+    private static final int DEFINITIONS_PER_PAGE = 32;
+
+    /** The first that sends the changes of a table which is attached to a published root, whatever it has cached. */
+    private static final int SENDS_ATTACHED_SINCE = 15;
+
+    /** Joins each table {@code c} with its {@code top}: the highest table that it is a partition of, or else itself. */
+    private static final String WITH_TOPS = """
+            FROM pg_class c
+            JOIN pg_namespace n ON n.oid = c.relnamespace
+            CROSS JOIN LATERAL (
+                WITH RECURSIVE up (oid, schema, name, owner, names, ancestry, born) AS (
+                    SELECT c.oid, n.nspname, c.relname, c.relowner, ARRAY[n.nspname || '.' || c.relname], '', true
+                    UNION ALL
+                    SELECT parent.oid, nspname, parent.relname, parent.relowner,
+                           names || (nspname || '.' || parent.relname), ancestry || '/' || inhparent || '@' || link.xmin,
+                           born AND link.xmin = (SELECT xmin FROM pg_type WHERE oid = child.reltype)
+                    FROM up
+                    JOIN pg_class child ON child.oid = up.oid AND child.relispartition
+                    JOIN pg_inherits link ON inhrelid = up.oid AND NOT inhdetachpending
+                    JOIN pg_class parent ON parent.oid = inhparent
+                    JOIN pg_namespace ON pg_namespace.oid = parent.relnamespace
+                    WHERE c.relispartition)
+                SELECT * FROM up ORDER BY cardinality(names) DESC LIMIT 1) top
+            """;
+
+    private static final String OF_USERS = " n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'";
+    private static final String NAMES =
+            "SELECT c.oid, top.oid, top.names " + WITH_TOPS + " WHERE c.relkind = 'r' AND" + OF_USERS;
+
+    private static final String DEFINITIONS = """
+            SELECT format('%I.%I', n.nspname, c.relname) AS id, n.nspname, c.relname, c.oid, c.relfilenode, c.relnatts,
+                   r.oid AS membership, top.names, top.ancestry, top.born,
+                   top.oid AS top_oid, format('%I.%I', top.schema, top.name) AS top_id,
+                   ARRAY[top.schema, top.name]::text[] AS top_name, pg_has_role(top.owner, 'USAGE') AS owns_top,
+                   top.oid <> c.oid AND EXISTS (SELECT FROM pg_index WHERE indrelid = top.oid AND indisprimary) AS rooted,
+                   (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = top.oid) AS top_membership,
                    (SELECT coalesce(json_agg(json_build_object(
                                'number', attnum, 'name', attname, 'typeOid', atttypid::int8,
                                'type', format_type(atttypid, atttypmod), 'version', xmin::text::int8,
@@ -33,32 +66,54 @@ final class TableSurvey {
                    ARRAY(SELECT attname::text FROM unnest(i.indkey) WITH ORDINALITY k (number, place)
                        JOIN pg_attribute ON attrelid = c.oid AND attnum = number
                        WHERE place <= i.indnkeyatts ORDER BY place) AS key,
-                   i.indimmediate AS immediate,
-                   c.relreplident IN ('d', 'f') OR i.indisreplident AS identified,
-                   c.relreplident = 'd' AND i.indimmediate IS NOT TRUE AS cannot_update,
-                   c.relpersistence = 'p' AS logged,
-                   has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT') AS readable,
-                   (SELECT min(opcnamespace::regnamespace::text) FROM pg_opclass WHERE oid = ANY (i.indclass)
-                       AND NOT has_schema_privilege(opcnamespace, 'USAGE')) AS closed_schema,
-                   row_security_active(c.oid) AS secured,
-                   coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL AS filtered,
-                   pg_has_role(c.relowner, 'USAGE') AS owns_table,
-                   coalesce(pg_has_role(p.pubowner, 'USAGE'), true) AS owns_publication,
-                   c.relowner::regrole AS owner
-            FROM pg_class c
-            JOIN pg_namespace n ON n.oid = c.relnamespace
+                   (SELECT oid FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p') AS key_constraint,
+            """ + TableProblems.COLUMNS + WITH_TOPS + """
             LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indisprimary
             LEFT JOIN pg_publication p ON p.pubname = ?
             LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
-            WHERE c.relkind = 'r' AND n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'""";
+            WHERE c.relkind = 'r' AND c.oid = ANY (?::oid[]) ORDER BY id""";
 
     /**
-     * One selected table.
+     * One table.
      *
-     * @param problem why the table cannot be captured, with the remedy
-     * @param mustLeave whether the publication makes the table's updates fail, and this role can take it out
+     * @param problems why it cannot be captured, each with its remedy
+     * @param breaksWrites whether PostgreSQL refuses its updates and deletes while it is published
+     * @param needsSuperuser whether only a superuser could publish it
+     * @param top present for a partition
      */
-    record Finding(Table table, Optional<String> problem, boolean mustLeave) {}
+    record Finding(
+            Table table,
+            boolean selected,
+            List<String> problems,
+            boolean breaksWrites,
+            boolean needsSuperuser,
+            Optional<Top> top) {
+        Finding with(Table other, List<String> otherProblems) {
+            return new Finding(other, selected, otherProblems, breaksWrites, needsSuperuser, top);
+        }
+    }
+
+    /**
+     * The highest table that another is a partition of.
+     *
+     * @param name with its schema
+     * @param fromBirth whether the other has been its partition since the transaction that made it
+     */
+    record Top(long oid, String id, List<String> name, boolean owned, boolean fromBirth) {}
+
+    /**
+     * The selected tables, as one snapshot has them.
+     *
+     * @param selectedInPart the OIDs of the partitioned tables that have a partition which is not selected
+     * @param sendsAttached whether the server is sure to send the changes of a table from when it is attached to a published root
+     */
+    record Result(List<Finding> findings, Snapshot snapshot, Set<Long> selectedInPart, boolean sendsAttached) {
+        Result with(List<Finding> others) {
+            return new Result(others, snapshot, selectedInPart, sendsAttached);
+        }
+    }
+
+    private record Listed(long oid, long top, boolean selected) {}
 
     private final Database database;
     private final SourceConfig source;
@@ -70,99 +125,95 @@ final class TableSurvey {
         selected = source.selection();
     }
 
-    List<Finding> all() throws SQLException {
-        return database.rows(TABLES + " ORDER BY id", this::read, source.slot()).stream()
-                .filter(found -> selected.test(found.table.plainNames()))
-                .toList();
+    Result all() throws SQLException {
+        beginReading();
+        Snapshot snapshot = database.snapshot();
+        List<Long> wanted = new ArrayList<>();
+        Set<Long> selectedInPart = new HashSet<>();
+        Database.RowReader<Listed> reader =
+                row -> new Listed(row.getLong(1), row.getLong(2), selected.test(texts(row, "names")));
+        for (Listed table : database.rowsInPages(NAMES_PER_PAGE, NAMES, reader)) {
+            if (table.selected) {
+                wanted.add(table.oid);
+            } else if (table.top != table.oid) {
+                selectedInPart.add(table.top);
+            }
+        }
+        List<Finding> findings = find(wanted);
+        database.connection().setAutoCommit(true);
+        return new Result(findings, snapshot, selectedInPart, database.majorVersion() >= SENDS_ATTACHED_SINCE);
+    }
+
+    /** Returns all that a pattern can match, whether or not it is selected. */
+    List<String> allNames() throws SQLException {
+        beginReading();
+        String sql = "SELECT nspname || '.' || relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
+                + " WHERE relkind IN ('r', 'p') AND" + OF_USERS;
+        List<String> names = database.rowsInPages(NAMES_PER_PAGE, sql, row -> row.getString(1));
+        database.connection().setAutoCommit(true);
+        return names;
+    }
+
+    /** Finds a table whether or not it is selected. */
+    Optional<Finding> find(long oid) throws SQLException {
+        return find(List.of(oid)).stream().findFirst();
     }
 
     boolean isCurrent(Table table) throws SQLException {
-        return database.rows(TABLES + " AND c.oid = ?", this::read, source.slot(), table.oid()).stream()
-                .anyMatch(found -> found.problem.isEmpty() && found.table.equals(table));
+        return find(table.oid())
+                .filter(found -> found.problems.isEmpty() && found.table.equals(table))
+                .isPresent();
     }
 
-    /** Publishes the new tables. Each finding that it returns has a problem, or else is published. */
-    List<Finding> publishAll() throws SQLException {
-        List<Finding> findings = all();
-        boolean altered = false;
-        for (Finding found : findings) {
-            if (found.mustLeave || awaitsPublication(found)) {
-                alter(found.mustLeave ? "DROP" : "ADD", found.table);
-                altered = true;
-            }
-        }
-        List<Finding> settled = new ArrayList<>();
-        for (Finding found : altered ? all() : findings) {
-            String busy = found.table.id() + " is locked, and will be published once it is free.";
-            settled.add(awaitsPublication(found) ? new Finding(found.table, Optional.of(busy), false) : found);
-        }
-        return settled;
+    private void beginReading() throws SQLException {
+        database.connection().setAutoCommit(false);
+        database.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
     }
 
-    private static boolean awaitsPublication(Finding found) {
-        return found.problem.isEmpty() && found.table.membership() == 0;
+    private List<Finding> find(Collection<Long> oids) throws SQLException {
+        TypeStamps types = new TypeStamps(database);
+        return database.rowsInPages(
+                DEFINITIONS_PER_PAGE, DEFINITIONS, row -> read(row, types), source.slot(), Database.arrayOf(oids));
     }
 
-    private void alter(String verb, Table table) throws SQLException {
-        try {
-            database.execute("ALTER PUBLICATION " + source.slot() + " " + verb + " TABLE ONLY " + table.id());
-        } catch (SQLException e) {
-            if (!Migrations.gotInTheWay(e)) {
-                throw e;
-            }
-        }
-    }
-
-    private Finding read(ResultSet row) throws SQLException {
+    private Finding read(ResultSet row, TypeStamps types) throws SQLException {
+        boolean rooted = row.getBoolean("rooted");
+        List<Table.Column> columns = columns(row.getString("columns"));
         Table table = new Table(
                 row.getString("id"),
                 row.getString("nspname"),
                 row.getString("relname"),
-                List.of((String[]) row.getArray("root").getArray()),
+                rooted ? texts(row, "top_name") : List.of(row.getString("nspname"), row.getString("relname")),
                 row.getLong("oid"),
                 row.getLong("relfilenode"),
                 row.getLong("membership"),
-                columns(row.getString("columns")),
-                List.of((String[]) row.getArray("key").getArray()));
-        boolean mustLeave =
-                table.membership() != 0 && row.getBoolean("cannot_update") && row.getBoolean("owns_publication");
-        return new Finding(table, problem(table, row).map(problem -> table.id() + " " + problem), mustLeave);
+                columns,
+                texts(row, "key"),
+                new Table.Stamps(
+                        row.getLong("key_constraint"),
+                        row.getInt("relnatts"),
+                        rooted ? row.getString("ancestry") : "",
+                        rooted ? row.getLong("top_membership") : 0,
+                        types.labelsOf(columns),
+                        types.currencyOf(columns)));
+        Top top = new Top(
+                row.getLong("top_oid"),
+                row.getString("top_id"),
+                texts(row, "top_name"),
+                row.getBoolean("owns_top"),
+                row.getBoolean("born"));
+        TableProblems problems = new TableProblems(source, table, row);
+        return new Finding(
+                table,
+                selected.test(texts(row, "names")),
+                problems.all(),
+                problems.breaksWrites(),
+                problems.needsSuperuser(),
+                Optional.of(top).filter(other -> other.oid != table.oid()));
     }
 
-    private Optional<String> problem(Table table, ResultSet row) throws SQLException {
-        String role = quote(source.url().user());
-        String leaveOut = ", or exclude the table.";
-        if (table.key().isEmpty()) {
-            return Optional.of("has no primary key. Add one" + leaveOut);
-        } else if (!row.getBoolean("immediate")) {
-            return Optional.of("has a deferrable primary key, which two rows can share for a moment."
-                    + " Make it NOT DEFERRABLE" + leaveOut);
-        } else if (!table.layout().names().containsAll(table.key())) {
-            return Optional.of("has a generated column in its primary key. Choose another key" + leaveOut);
-        } else if (!row.getBoolean("identified")) {
-            return Optional.of("does not log the keys of its deletes. Run ALTER TABLE " + table.id()
-                    + " REPLICA IDENTITY DEFAULT.");
-        } else if (!row.getBoolean("logged")) {
-            return Optional.of("is unlogged. Run ALTER TABLE " + table.id() + " SET LOGGED" + leaveOut);
-        } else if (!row.getBoolean("readable")) {
-            return Optional.of("cannot be read. Run GRANT USAGE ON SCHEMA " + quote(table.schema()) + " TO " + role
-                    + "; GRANT SELECT ON " + table.id() + " TO " + role + ".");
-        } else if (row.getString("closed_schema") != null) {
-            return Optional.of("has a key whose operators the role may not use. Run GRANT USAGE ON SCHEMA "
-                    + row.getString("closed_schema") + " TO " + role + ".");
-        } else if (row.getBoolean("secured")) {
-            return Optional.of("hides rows by row-level security. Run ALTER ROLE " + role + " BYPASSRLS" + leaveOut);
-        } else if (row.getBoolean("filtered")) {
-            return Optional.of("is published only in part. Run ALTER PUBLICATION " + source.slot() + " DROP TABLE "
-                    + table.id() + ".");
-        } else if (table.membership() == 0 && !row.getBoolean("owns_publication")) {
-            return Optional.of("is not in the publication, which another role owns. Run ALTER PUBLICATION "
-                    + source.slot() + " ADD TABLE ONLY " + table.id() + ".");
-        } else if (table.membership() == 0 && !row.getBoolean("owns_table")) {
-            return Optional.of("can be published only by its owner. Run GRANT " + row.getString("owner") + " TO " + role
-                    + ", or have the owner list it in a publication named " + source.slot() + ".");
-        }
-        return Optional.empty();
+    private static List<String> texts(ResultSet row, String column) throws SQLException {
+        return List.of((String[]) row.getArray(column).getArray());
     }
 
     private static List<Table.Column> columns(String json) throws SQLException {
