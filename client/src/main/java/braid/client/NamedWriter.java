@@ -66,6 +66,11 @@ public final class NamedWriter implements AutoCloseable {
         return Optional.ofNullable(found.checkpoint());
     }
 
+    /** Returns the highest position that was saved when this writer was opened, or nothing. Some lower ones may be missing. */
+    public Bytes highestPosition() {
+        return Spans.highestMarkIn(found);
+    }
+
     /**
      * Returns whether the cluster was restored or recovered by force since that checkpoint. The checkpoint may then be an old one,
      * and changes before it may be missing. Each writer is told so until one saves a checkpoint.

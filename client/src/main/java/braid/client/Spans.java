@@ -31,7 +31,11 @@ final class Spans {
         this.epoch = found.epoch();
         this.marks = found.shards();
         marks.forEach(shard -> lastSpans.put(shard.shard(), new Span(name, epoch, Bytes.EMPTY, shard.own(), -1)));
-        this.highestMark = marks.stream()
+        this.highestMark = highestMarkIn(found);
+    }
+
+    static Bytes highestMarkIn(WriterFound found) {
+        return found.shards().stream()
                 .flatMap(shard -> shard.marks().stream())
                 .map(Mark::position)
                 .max(NamedWriterProtocol::compare)

@@ -67,12 +67,13 @@ public final class Node {
     private final Control control;
     private final Monitor monitor;
     private final SourceRuns sources;
+    private final ClusterVersion version;
     private final IsolationCheck reach;
     private final Deliveries deliveries;
     private final ReadBuffers readBuffers;
 
     private Node(Host host, NodeConfig config, @Nullable Security security, Versions spoken) throws IOException {
-        ClusterVersion version = new ClusterVersion(host, spoken);
+        version = new ClusterVersion(host, spoken);
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
         CatalogCopy catalog = new CatalogCopy(host, config);
@@ -192,6 +193,11 @@ public final class Node {
 
     public SourceRuns sources() {
         return sources;
+    }
+
+    /** Any thread may call it. */
+    public int clusterVersion() {
+        return version.current();
     }
 
     public Monitor monitor() {

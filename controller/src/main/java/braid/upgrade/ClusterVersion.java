@@ -32,7 +32,7 @@ public final class ClusterVersion {
     private final Host host;
     private final Versions spoken;
     private final List<Runnable> raiseListeners = new ArrayList<>();
-    private int current;
+    private volatile int current;
     private int marked;
 
     /** Reads the folder's mark, and throws if this release is too old for it. Blocks. */

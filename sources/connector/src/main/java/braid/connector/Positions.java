@@ -3,6 +3,8 @@ package braid.connector;
 import braid.postgres.Position;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.ByteReader;
+import java.util.Arrays;
 
 /**
  * Turns a capture's positions into a named writer's. The sink's own writes go between two of those, and may differ from
@@ -10,6 +12,8 @@ import braid.wire.Bytes;
  */
 final class Positions {
     private static final int INDEX_BYTES = 6;
+    private static final int TIMED_BYTES = 3 * Long.BYTES + INDEX_BYTES;
+    private static final int OWN_BYTES = Long.BYTES + INDEX_BYTES;
 
     private final long epoch;
     private Position reached = new Position(0, 0, 0);
@@ -33,11 +37,28 @@ final class Positions {
         return out.view();
     }
 
+    /** Returns the capture's position in a writer's. What no source wrote gives some position that sorts about as it does. */
+    static Position decode(Bytes written) {
+        ByteReader in = Bytes.of(Arrays.copyOf(written.copy(), TIMED_BYTES)).reader();
+        long generation = in.readFixed(Long.BYTES);
+        long lsn = in.readFixed(Long.BYTES);
+        long index = in.readFixed(INDEX_BYTES);
+        boolean timed = written.length() == TIMED_BYTES || written.length() == TIMED_BYTES + OWN_BYTES;
+        return new Position(atMostSigned(generation), atMostSigned(lsn), index, timed ? in.readFixed(Long.BYTES) : 0);
+    }
+
+    private static long atMostSigned(long unsigned) {
+        return unsigned < 0 ? Long.MAX_VALUE : unsigned;
+    }
+
     private static ByteWriter encode(Position position) {
-        ByteWriter out = new ByteWriter(3 * Long.BYTES + 2 * INDEX_BYTES);
+        ByteWriter out = new ByteWriter(TIMED_BYTES + OWN_BYTES);
         out.writeFixed(position.generation(), Long.BYTES);
         out.writeFixed(position.lsn(), Long.BYTES);
         out.writeFixed(position.index(), INDEX_BYTES);
+        if (position.commitMicros() != 0) {
+            out.writeFixed(position.commitMicros(), Long.BYTES);
+        }
         return out;
     }
 }

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -26,8 +25,8 @@ public final class PostgresConnector implements Connector {
 
     public static final class Provider implements ConnectorProvider {
         @Override
-        public Connector open(int node, Function<String, BraidClient> clients) {
-            return new PostgresConnector(node, clients);
+        public Connector open(Context context) {
+            return new PostgresConnector(context);
         }
     }
 
@@ -36,12 +35,12 @@ public final class PostgresConnector implements Connector {
     }
 
     private final int node;
-    private final Function<String, BraidClient> clients;
+    private final SharedBySources shared;
     private final Semaphore checks = new Semaphore(MOST_CHECKS);
 
-    private PostgresConnector(int node, Function<String, BraidClient> clients) {
-        this.node = node;
-        this.clients = clients;
+    private PostgresConnector(ConnectorProvider.Context context) {
+        this.node = context.node();
+        this.shared = new SharedBySources(context);
     }
 
     @Override
@@ -56,7 +55,7 @@ public final class PostgresConnector implements Connector {
 
     @Override
     public Run start(Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim) {
-        return SourceRun.start(source, afterLoss, claim, clients);
+        return SourceRun.start(source, afterLoss, claim, shared);
     }
 
     static SourceConfig configOf(SourceSpec spec, long epoch) {

@@ -37,7 +37,7 @@ final class SourceRun implements Connector.Run {
     private final SourceSpec spec;
     private final boolean afterLoss;
     private final Function<String, CompletableFuture<?>> claim;
-    private final Function<String, BraidClient> clients;
+    private final SharedBySources shared;
     private final RunStatus status;
     private final String secret = Secrets.newToken();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -46,12 +46,12 @@ final class SourceRun implements Connector.Run {
             Source source,
             boolean afterLoss,
             Function<String, CompletableFuture<?>> claim,
-            Function<String, BraidClient> clients) {
+            SharedBySources shared) {
         this.source = source;
         this.spec = source.spec();
         this.afterLoss = afterLoss;
         this.claim = claim;
-        this.clients = clients;
+        this.shared = shared;
         this.status = new RunStatus(spec);
     }
 
@@ -59,8 +59,8 @@ final class SourceRun implements Connector.Run {
             Source source,
             boolean afterLoss,
             Function<String, CompletableFuture<?>> claim,
-            Function<String, BraidClient> clients) {
-        SourceRun run = new SourceRun(source, afterLoss, claim, clients);
+            SharedBySources shared) {
+        SourceRun run = new SourceRun(source, afterLoss, claim, shared);
         Thread worker = PostgresConnector.startThread("source-" + source.name(), run::work);
         Thread watcher = PostgresConnector.startThread("source-" + source.name() + "-slot", run.status::watchSlot);
         var unused = run.stopped.thenRun(() -> List.of(worker, watcher).forEach(Thread::interrupt));
@@ -101,7 +101,7 @@ final class SourceRun implements Connector.Run {
     private @Nullable Duration attempt() throws InterruptedException {
         try {
             claim.apply(Token.hashOf(secret)).get();
-            BraidClient client = clients.apply(secret);
+            BraidClient client = shared.openClient(secret);
             try {
                 doAsWished(client);
                 return null;
@@ -138,7 +138,7 @@ final class SourceRun implements Connector.Run {
             return;
         }
         try (NamedWriter writer = client.namedWriter(writerName)) {
-            TableSink sink = new TableSink(client, writer, source, status::onSaved);
+            TableSink sink = new TableSink(client, writer, source, shared, status::onSaved);
             sink.load().ifPresent(status::onLoaded);
             if (source.wish() == Source.Wish.PAUSE) {
                 status.set(SourceState.PAUSED, "");

@@ -29,6 +29,7 @@ final class TableSink implements ChangeSink {
     private final NamedWriter writer;
     private final Source source;
     private final SourceSpec spec;
+    private final SharedBySources shared;
     private final Consumer<Checkpoint> onSaved;
     private final TargetTables targets;
     private final Positions positions;
@@ -39,11 +40,12 @@ final class TableSink implements ChangeSink {
     private Optional<Checkpoint> latest;
     private boolean hasBegun;
 
-    TableSink(BraidClient client, NamedWriter writer, Source source, Consumer<Checkpoint> onSaved) {
+    TableSink(BraidClient client, NamedWriter writer, Source source, SharedBySources shared, Consumer<Checkpoint> onSaved) {
         this.client = client;
         this.writer = writer;
         this.source = source;
         this.spec = source.spec();
+        this.shared = shared;
         this.onSaved = onSaved;
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
@@ -66,6 +68,16 @@ final class TableSink implements ChangeSink {
     @Override
     public Optional<Checkpoint> load() {
         return latest;
+    }
+
+    @Override
+    public Position highestPosition() {
+        return Positions.decode(writer.highestPosition());
+    }
+
+    @Override
+    public int clusterVersion() {
+        return shared.clusterVersion();
     }
 
     @Override

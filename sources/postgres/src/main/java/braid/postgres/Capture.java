@@ -69,10 +69,10 @@ public final class Capture {
         try {
             Checkpoint start = load(source, sink);
             Checkpoints checkpoints = new Checkpoints(sink, start);
-            Output output = new Output(sink, start.generation());
+            Handed handed = new Handed(sink);
             while (true) {
                 try {
-                    runSession(output, checkpoints);
+                    runSession(handed, checkpoints);
                 } catch (FetchSizes.Shrunk planned) {
                     LOG.info("The source {} connects again, to copy a table's large rows one at a time", source.name());
                 } catch (SQLException e) {
@@ -96,20 +96,35 @@ public final class Capture {
         return new Status(Optional.ofNullable(failure), heldWalBytes);
     }
 
-    private void runSession(Output output, Checkpoints checkpoints) throws SQLException, InterruptedException {
+    private void runSession(Handed handed, Checkpoints checkpoints) throws SQLException, InterruptedException {
         try (Database catalog = Database.takeOver(source);
                 Database replication = Database.forReplication(source);
                 Database queries = Database.forQueries(source);
                 Rounds rounds = new Rounds(queries, source, fetchSizes)) {
+            requireSoundServer(catalog, checkpoints);
             SlotStream stream = new SlotStream(replication, catalog, source, checkpoints.saved());
             catalog.execute("SET idle_session_timeout = 0");
             ChangeJson json = new ChangeJson(source, new ValueFormats(catalog));
-            Session session = new Session(stream, rounds, json, output, checkpoints, backfills);
+            Session session = new Session(stream, rounds, json, sink, handed, checkpoints, backfills);
             failure = null;
             while (!Thread.interrupted()) {
                 session.step(bytes -> heldWalBytes = bytes);
             }
             throw new InterruptedException();
+        }
+    }
+
+    /** An earlier release may have followed this server, so its tables are copied once it has been updated. */
+    private static void requireSoundServer(Database database, Checkpoints checkpoints)
+            throws SQLException, InterruptedException {
+        Optional<String> problem = ServerVersion.of(database).problem();
+        if (problem.isPresent()) {
+            Checkpoint copying = checkpoints.saved().copyingAll();
+            if (!copying.equals(checkpoints.saved())) {
+                checkpoints.save(copying);
+                checkpoints.awaitAll();
+            }
+            throw new SourceException(SourceException.Kind.NOT_READY, problem.get());
         }
     }
 

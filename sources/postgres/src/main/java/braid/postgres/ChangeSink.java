@@ -11,6 +11,15 @@ public interface ChangeSink {
     /** Returns the latest checkpoint that was saved, by this process or an earlier one. */
     Optional<Checkpoint> load();
 
+    /** Returns the highest position that any part of the sink had from earlier captures, with its commit's time. */
+    Position highestPosition();
+
+    /**
+     * Returns the version that every process which could take the source over speaks. It never falls. One of version 8 skips the
+     * parts of a checkpoint that it does not know, and leaves them out of its own.
+     */
+    int clusterVersion();
+
     /**
      * Takes the next change, and may block. A new capture starts at the checkpoint, so the sink must drop the positions
      * that it already has. It must save the changes of one key in order.

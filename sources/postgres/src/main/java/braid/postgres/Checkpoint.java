@@ -1,5 +1,7 @@
 package braid.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,22 +29,25 @@ public record Checkpoint(
         Map<String, Table> tables,
         Map<String, Suspension> suspended,
         Map<String, Copy> copies,
-        Map<String, Set<List<String>>> rereads) {
+        Map<String, Set<List<String>>> rereads,
+        Numbering numbering) {
+
+    /** Release 0.7.0 leaves the later parts out. */
+    public Checkpoint {
+        numbering = requireNonNullElse(numbering, Numbering.FIRST);
+    }
+
+    /** Returns the checkpoint with which a history begins. */
+    static Checkpoint first(Origin origin, long generation, long lsn, Map<String, Suspension> suspended) {
+        return new Checkpoint(origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST);
+    }
 
     /** Returns the same with some tables left out until the next survey, which copies them. */
     public Checkpoint suspending(Predicate<Table> which, String reason) {
         Map<String, Suspension> more = new HashMap<>(suspended);
         tables.values().stream().filter(which).forEach(table -> more.put(table.id(), new Suspension(table, reason)));
-        return new Checkpoint(
-                origin,
-                generation,
-                lsn,
-                commitMicros,
-                heardThroughMicros,
-                without(tables, more.keySet()),
-                more,
-                without(copies, more.keySet()),
-                without(rereads, more.keySet()));
+        Set<String> ids = more.keySet();
+        return with(without(tables, ids), more, without(copies, ids), without(rereads, ids));
     }
 
     /** Returns a smaller one, after which the tables that have rows to reread are copied whole. */
@@ -50,13 +55,36 @@ public record Checkpoint(
         Map<String, Copy> more = new HashMap<>(copies);
         Copy fresh = Copy.from(new Position(generation, lsn, 0));
         rereads.keySet().forEach(table -> more.merge(table, fresh, (running, unused) -> running.andAgain()));
-        return new Checkpoint(
-                origin, generation, lsn, commitMicros, heardThroughMicros, tables, suspended, more, Map.of());
+        return with(tables, suspended, more, Map.of());
+    }
+
+    /** Returns the same with a copy of every table about to begin. */
+    Checkpoint copyingAll() {
+        Map<String, Copy> all = new HashMap<>();
+        tables.keySet().forEach(table -> all.put(table, Copy.from(new Position(generation, lsn, 0))));
+        return with(tables, suspended, all, rereads);
     }
 
     public Checkpoint withTables(Map<String, Table> captured) {
+        return with(captured, suspended, copies, rereads);
+    }
+
+    private Checkpoint with(
+            Map<String, Table> tables,
+            Map<String, Suspension> suspended,
+            Map<String, Copy> copies,
+            Map<String, Set<List<String>>> rereads) {
         return new Checkpoint(
-                origin, generation, lsn, commitMicros, heardThroughMicros, captured, suspended, copies, rereads);
+                origin,
+                generation,
+                lsn,
+                commitMicros,
+                heardThroughMicros,
+                tables,
+                suspended,
+                copies,
+                rereads,
+                numbering);
     }
 
     private static <T> Map<String, T> without(Map<String, T> byTable, Set<String> ids) {
@@ -67,6 +95,16 @@ public record Checkpoint(
 
     /** Which server, and which of its histories, the log's numbers belong to. */
     public record Origin(String systemId, int timeline, long publicationVersion) {}
+
+    /**
+     * Which of the slot's rows count, and how they are numbered.
+     *
+     * @param byRecord whether a row's index comes from its place in the log. Release 0.7.0 counts the messages instead.
+     * @param heardFrom for the oids of newly published tables, the place in the log before which rows are left to the copy
+     */
+    public record Numbering(boolean byRecord, Map<Long, Long> heardFrom) {
+        static final Numbering FIRST = new Numbering(false, Map.of());
+    }
 
     public record Suspension(Table table, String reason) {}
 

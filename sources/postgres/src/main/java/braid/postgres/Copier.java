@@ -55,6 +55,14 @@ final class Copier {
         return !copies.isEmpty() || !rereads.isEmpty();
     }
 
+    boolean hasWindow() {
+        return window != null;
+    }
+
+    boolean isCopying(String table) {
+        return copies.containsKey(table);
+    }
+
     /** Starts from the first row, also if a copy is under way. Must be called at a marker. */
     void startCopy(String table) {
         forget(table);
@@ -98,7 +106,7 @@ final class Copier {
 
     /** Chooses the next chunk, and starts to watch the live changes of its table. */
     Optional<Chunk.Request> openWindow(Map<String, Table> tables) {
-        if (!hasWork()) {
+        if (!hasWork() || !visibility.hasBarrier()) {
             return Optional.empty();
         }
         copiedLast = rereads.isEmpty() || (!copies.isEmpty() && !copiedLast);

@@ -37,7 +37,7 @@ final class History {
         long lsn = Slot.create(database, source).confirmedLsn();
         try (Database replication = Database.forReplication(source)) {
             Origin origin = identify(replication, publication);
-            return new Checkpoint(origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of());
+            return Checkpoint.first(origin, generation, lsn, suspended);
         }
     }
 

@@ -9,12 +9,16 @@ import java.util.Optional;
 
 /**
  * Turns the slot's rows and truncations into changes. Each takes a fixed number of positions, whether or not it is
- * passed on, so positions depend on the log alone.
+ * passed on.
  */
 record LiveChanges(Output output, ChangeJson json, CapturedTables tables, Copier copier) {
     void onRow(PgOutput.RowChange change) throws SQLException, InterruptedException {
+        output.onRecord(change.lsn());
         Place deletion = output.nextPlace();
         Place put = output.nextPlace();
+        if (output.isLeftToCopy(change.relation(), change.lsn())) {
+            return;
+        }
         Optional<Table> admitted = tables.admit(change.relation(), deletion);
         if (admitted.isEmpty()) {
             return;
@@ -41,8 +45,13 @@ record LiveChanges(Output output, ChangeJson json, CapturedTables tables, Copier
     }
 
     void onTruncate(PgOutput.Truncate truncate) throws SQLException, InterruptedException {
+        output.onRecord(truncate.lsn());
+        // Every sender lists the same tables, since none can enter or leave the publication while it is being truncated.
         for (PgOutput.Relation relation : truncate.relations()) {
             Place place = output.nextPlace();
+            if (output.isLeftToCopy(relation, truncate.lsn())) {
+                continue;
+            }
             Optional<Table> table = tables.admit(relation, place);
             if (table.isPresent()) {
                 output.hand(json.sweep(place, table.get(), place.position()));

@@ -35,14 +35,19 @@ final class PgOutput {
     record Relation(long oid, String schema, String name, Layout layout, Set<String> identity, boolean fullIdentity)
             implements Message {}
 
-    /** An update has an old row only if its identity is full, has changed or is large. */
+    /**
+     * An update has an old row only if its identity is full, has changed or is large.
+     *
+     * @param lsn where its record is in the log. The rows of a COPY share records.
+     */
     record RowChange(
+            long lsn,
             Relation relation,
             CapturedChange.Op op,
             @Nullable Row before,
             @Nullable Row after) implements Message {}
 
-    record Truncate(List<Relation> relations) implements Message {}
+    record Truncate(long lsn, List<Relation> relations) implements Message {}
 
     /** What some session passed to {@code pg_logical_emit_message}. */
     record Emitted(String prefix, String content) implements Message {}
@@ -50,7 +55,7 @@ final class PgOutput {
     private final Map<Long, Relation> relations = new HashMap<>();
 
     /** Returns nothing for the messages that name a type or an origin. */
-    Optional<Message> parse(ByteBuffer in) {
+    Optional<Message> parse(ByteBuffer in, long lsn) {
         char kind = (char) in.get();
         return switch (kind) {
             case 'B' -> Optional.of(new Begin(in.getLong(), in.getLong() + EPOCH_MICROS, in.getInt()));
@@ -59,10 +64,10 @@ final class PgOutput {
                 yield Optional.of(new Commit(in.getLong(), in.getLong() + EPOCH_MICROS));
             }
             case 'R' -> Optional.of(relation(in));
-            case 'I' -> Optional.of(rowChange(in, CapturedChange.Op.CREATE));
-            case 'U' -> Optional.of(rowChange(in, CapturedChange.Op.UPDATE));
-            case 'D' -> Optional.of(rowChange(in, CapturedChange.Op.DELETE));
-            case 'T' -> Optional.of(truncate(in));
+            case 'I' -> Optional.of(rowChange(in, lsn, CapturedChange.Op.CREATE));
+            case 'U' -> Optional.of(rowChange(in, lsn, CapturedChange.Op.UPDATE));
+            case 'D' -> Optional.of(rowChange(in, lsn, CapturedChange.Op.DELETE));
+            case 'T' -> Optional.of(truncate(in, lsn));
             case 'M' -> {
                 skipFlagsAndLsn(in);
                 yield Optional.of(new Emitted(terminated(in), text(in, in.getInt())));
@@ -95,7 +100,7 @@ final class PgOutput {
         return relation;
     }
 
-    private RowChange rowChange(ByteBuffer in, CapturedChange.Op op) {
+    private RowChange rowChange(ByteBuffer in, long lsn, CapturedChange.Op op) {
         Relation relation = knownRelation(in);
         Row before = null;
         Row after = null;
@@ -108,7 +113,7 @@ final class PgOutput {
                 before = row;
             }
         }
-        return new RowChange(relation, op, before, after);
+        return new RowChange(lsn, relation, op, before, after);
     }
 
     /** An old key is sent as a whole row, with nulls that are not the row's values. */
@@ -127,14 +132,14 @@ final class PgOutput {
         return new Row(relation.layout, values, absent);
     }
 
-    private Truncate truncate(ByteBuffer in) {
+    private Truncate truncate(ByteBuffer in, long lsn) {
         int count = in.getInt();
         in.get(); // Whether it cascaded or restarted sequences.
         List<Relation> truncated = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             truncated.add(knownRelation(in));
         }
-        return new Truncate(truncated);
+        return new Truncate(lsn, truncated);
     }
 
     private Relation knownRelation(ByteBuffer in) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.Map;
 
 /** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
 final class Session {
@@ -21,6 +22,7 @@ final class Session {
     private final Checkpoint start;
     private final SlotStream stream;
     private final Rounds rounds;
+    private final Continuity continuity;
     private final Output output;
     private final Checkpoints checkpoints;
     private final Backfills backfills;
@@ -41,15 +43,17 @@ final class Session {
             SlotStream stream,
             Rounds rounds,
             ChangeJson json,
-            Output output,
+            ChangeSink sink,
+            Handed handed,
             Checkpoints checkpoints,
             Backfills backfills) {
         this.stream = stream;
         this.rounds = rounds;
-        this.output = output;
         this.checkpoints = checkpoints;
         this.backfills = backfills;
         start = checkpoints.saved();
+        continuity = new Continuity(start, handed.highest());
+        output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
         copier = new Copier(start, output, json, visibility);
         tables = new CapturedTables(start, output, json, copier);
@@ -89,13 +93,14 @@ final class Session {
         if (message instanceof PgOutput.RowChange change) {
             live.onRow(change);
         } else if (message instanceof PgOutput.Begin begin) {
+            continuity.onBegin(begin);
             output.begin(begin);
             visibility.onSent(begin.xid());
         } else if (message instanceof PgOutput.Commit commit) {
             if (atMarker) {
                 atMarker = false;
                 onMarker(commit);
-            } else if (System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
+            } else if (continuity.isProved() && output.hasPassedAny() && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
                 checkpoint(commit);
             }
         } else if (message instanceof PgOutput.Truncate truncate) {
@@ -108,28 +113,45 @@ final class Session {
     }
 
     private void onMarker(PgOutput.Commit commit) throws SQLException, InterruptedException {
+        continuity.onOwnMarker();
         Round.Result result = rounds.finish();
-        chunkFailed = copier.hasWork() && result.chunk().isEmpty();
+        visibility.onMarker(result.markerXid(), result.snapshot());
+        if (visibility.hasBarrierPassed(result.snapshot())) {
+            output.onEarlierTransactionsEnded();
+        }
+        chunkFailed = copier.hasWindow() && result.chunk().isEmpty();
         copier.closeWindow(result.chunk());
         copier.sweep(tables.captured());
         boolean redefined = false;
         if (result.findings().isPresent()) {
+            Map<String, Table> before = tables.captured();
             redefined = tables.apply(result.findings().get());
+            output.onPublished(publishedSince(before));
             surveyed = System.nanoTime();
         } else if (result.outdated()) {
             tables.wantSurvey();
         }
         List<Backfills.Request> requests = backfills.due(tables.captured());
         requests.forEach(request -> copier.startCopy(request.table()));
-        visibility.onMarker(result.markerXid(), result.snapshot());
+        boolean renumbered = output.upgrade();
         heardThroughMicros = commit.commitMicros();
         checkpoint(commit);
-        // The definitions decide what becomes of the following changes, which must be the same after a crash.
-        if (redefined || !requests.isEmpty()) {
+        // Definitions and numbers decide what becomes of the following changes, which must be the same after a crash.
+        if (redefined || renumbered || !requests.isEmpty()) {
             checkpoints.awaitAll();
             requests.forEach(request -> request.accepted().complete(null));
         }
         roundEnded = System.nanoTime();
+    }
+
+    /** Returns the tables whose copy has just begun, and whose rows the sender may have left out before. */
+    private List<Table> publishedSince(Map<String, Table> before) {
+        return tables.captured().values().stream()
+                .filter(table -> {
+                    Table earlier = before.get(table.id());
+                    return (earlier == null || earlier.membership() != table.membership()) && copier.isCopying(table.id());
+                })
+                .toList();
     }
 
     private void checkpoint(PgOutput.Commit commit) throws InterruptedException {
@@ -143,6 +165,7 @@ final class Session {
                 tables.captured(),
                 tables.suspended(),
                 copier.copies(),
-                copier.rereads()));
+                copier.rereads(),
+                output.numbering()));
     }
 }

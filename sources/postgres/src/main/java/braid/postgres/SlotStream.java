@@ -73,7 +73,7 @@ final class SlotStream {
             }
             return Optional.empty();
         }
-        Optional<PgOutput.Message> message = parser.parse(bytes);
+        Optional<PgOutput.Message> message = parser.parse(bytes, stream.getLastReceiveLSN().asLong());
         if (reachedStart) {
             return message;
         }
@@ -92,7 +92,7 @@ final class SlotStream {
         stream.setAppliedLSN(LogSequenceNumber.valueOf(lsn));
     }
 
-    private static SourceException restored() {
+    static SourceException restored() {
         return historyLost("The database was restored: its log no longer has the last transaction that was saved.");
     }
 }

@@ -6,12 +6,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Finds what keeps a database from being captured, and changes nothing. */
 public final class SourceCheck {
-    /** The first whose pgoutput passes messages on, which the markers are. */
-    private static final int OLDEST_VERSION = 14;
-
     private static final String SERVER = """
             SELECT current_setting('wal_level') AS wal_level,
                    current_setting('server_encoding') AS encoding,
@@ -63,9 +61,9 @@ public final class SourceCheck {
 
     private static List<String> problems(SourceConfig source, boolean ofEachTable) throws SQLException {
         try (Database database = Database.forQueries(source)) {
-            int version = database.connection().getMetaData().getDatabaseMajorVersion();
-            if (version < OLDEST_VERSION) {
-                return List.of("The server is PostgreSQL " + version + ". Upgrade it to 14 or later.");
+            Optional<String> tooOld = ServerVersion.of(database).problem();
+            if (tooOld.isPresent()) {
+                return List.of(tooOld.get());
             }
             SourceCheck check = new SourceCheck(source);
             check.problems.addAll(

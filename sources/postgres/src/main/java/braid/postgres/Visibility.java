@@ -8,16 +8,22 @@ import java.util.Set;
  * sessions see it, such as while it waits for a standby. A query in between would find the older row.
  *
  * <p>Where the transactions are not known one by one, it sets a barrier: all that began before a marker must have
- * ended. That covers those sent to an earlier connection, and those that wrote to a table before it was published.
+ * ended. That covers those sent to an earlier connection, and those that wrote to a table before its copy began. A sent
+ * transaction is forgotten only once a snapshot has seen it, or the barrier has risen to it.
  */
 final class Visibility {
-    private static final int MOST_TRACKED = 100_000;
+    static final int MOST_TRACKED = 100_000;
 
     /** The transactions sent that no snapshot has been found to see. */
     private final Set<Integer> unseen = new HashSet<>();
 
     private boolean barrierWanted = true;
     private long barrier;
+
+    /** Whether there were too many, so that only the highest of them is known until the next marker. */
+    private boolean overflowed;
+
+    private int highestForgotten;
 
     /** What a snapshot has to see. */
     record Demand(long barrier, Set<Integer> transactions) {
@@ -27,29 +33,46 @@ final class Visibility {
     }
 
     void onSent(int xid) {
-        if (unseen.size() == MOST_TRACKED) {
-            wantBarrier();
-        }
-        if (!barrierWanted) {
-            unseen.add(xid);
+        unseen.add(xid);
+        if (unseen.size() > MOST_TRACKED) {
+            highestForgotten = unseen.stream().reduce(overflowed ? highestForgotten : xid, Visibility::later);
+            overflowed = true;
+            unseen.clear();
         }
     }
 
+    /** Must be called at a marker, after {@link #onMarker}. The next marker gets its number later, and is the barrier. */
     void wantBarrier() {
         barrierWanted = true;
-        unseen.clear();
     }
 
-    /** The marker's transaction must have got its number after the previous marker arrived. */
     void onMarker(long markerXid, Snapshot snapshot) {
         unseen.removeIf(snapshot::sees);
         if (barrierWanted) {
-            barrier = markerXid;
-            barrierWanted = false;
+            barrier = Math.max(barrier, markerXid);
         }
+        if (overflowed) {
+            barrier = Math.max(barrier, markerXid + (highestForgotten - (int) markerXid));
+        }
+        barrierWanted = false;
+        overflowed = false;
+    }
+
+    /** Returns whether a demand could be met before the next marker. */
+    boolean hasBarrier() {
+        return !barrierWanted && !overflowed;
+    }
+
+    boolean hasBarrierPassed(Snapshot snapshot) {
+        return hasBarrier() && snapshot.xmin() > barrier;
     }
 
     Demand demand() {
-        return new Demand(barrierWanted ? Long.MAX_VALUE : barrier, Set.copyOf(unseen));
+        return new Demand(hasBarrier() ? barrier : Long.MAX_VALUE, Set.copyOf(unseen));
+    }
+
+    /** The numbers wrap around. */
+    private static int later(int xid, int other) {
+        return xid - other > 0 ? xid : other;
     }
 }

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LostHistoryTest extends SourceFixture {
     private static final String ORDERS = "public.orders";
@@ -84,16 +86,55 @@ final class LostHistoryTest extends SourceFixture {
         assertNoticedAndRepaired("The database was restored");
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, 0", "9, 0", "9, 10000"})
+    void olderFilesAreNoticedIfTheyUndoChangesAfterTheCheckpoint(int clusterVersion, int laterRows) throws Exception {
+        sink.clusterVersion = clusterVersion;
+        Capture.begin(source, sink, 2);
+        startCapture();
+        catchUp();
+        stopCapture();
+        Path backup = backUp();
+        sql("insert into orders select generate_series(11, 2000)");
+        sink.watcher = change -> {
+            if (sink.unsaved().size() == 1000) {
+                throw new IllegalStateException("stopped");
+            }
+        };
+        startCapture();
+        assertThat(ending()).hasMessage("stopped");
+        sink.release();
+        sink.watcher = change -> {};
+        restore(backup);
+        sql("insert into orders select 10000 + generate_series(1, " + laterRows + ")");
+        Checkpoint last = sink.checkpoint();
+
+        startCapture();
+
+        assertThat(ending()).hasMessageContaining("The database was restored");
+        assertThat(sink.checkpoint()).isEqualTo(last);
+        assertRepaired();
+    }
+
     private void captureAndThenRestore() throws Exception {
+        Path backup = backUp();
+        startCapture();
+        sql("insert into orders select generate_series(11, 2000)");
+        assertCopied(ORDERS);
+        stopCapture();
+        restore(backup);
+    }
+
+    private Path backUp() throws Exception {
         Path backup = folder.resolve("backup");
         postgres.stop();
         Process copy = new ProcessBuilder("cp", "-a", postgres.data().toString(), backup.toString()).start();
         assertThat(copy.waitFor()).isZero();
         postgres.start();
-        startCapture();
-        sql("insert into orders select generate_series(11, 2000)");
-        assertCopied(ORDERS);
-        stopCapture();
+        return backup;
+    }
+
+    private void restore(Path backup) throws Exception {
         postgres.crash();
         Files.move(postgres.data(), folder.resolve("lost"));
         Files.move(backup, postgres.data());
@@ -111,7 +152,10 @@ final class LostHistoryTest extends SourceFixture {
                         SourceException.class, e -> assertThat(e.kind()).isEqualTo(SourceException.Kind.HISTORY_LOST));
         assertThat(sink.changes(ORDERS)).hasSize(saved);
         assertThat(sink.unsaved()).isEmpty();
+        assertRepaired();
+    }
 
+    private void assertRepaired() throws Exception {
         awaitIdleSlot();
         Capture.begin(source, sink, sink.checkpoint().generation() + 1);
         startCapture();

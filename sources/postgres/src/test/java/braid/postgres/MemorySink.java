@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.Collections;
 
 /** A sink like a partitioned log: each partition saves its changes in order, and drops the positions that it has. */
 final class MemorySink implements ChangeSink {
@@ -40,6 +41,7 @@ final class MemorySink implements ChangeSink {
     volatile Consumer<CapturedChange> watcher = change -> {};
 
     volatile boolean readyToSweep = true;
+    volatile int clusterVersion = 9;
 
     MemorySink() {
         Arrays.fill(highest, Position.BEFORE_ALL);
@@ -53,6 +55,16 @@ final class MemorySink implements ChangeSink {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public synchronized Position highestPosition() {
+        return Collections.max(List.of(highest));
+    }
+
+    @Override
+    public int clusterVersion() {
+        return clusterVersion;
     }
 
     @Override
