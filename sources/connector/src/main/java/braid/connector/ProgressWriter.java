@@ -5,6 +5,7 @@ import braid.client.NamedWriter;
 import braid.model.Feed;
 import braid.postgres.Checkpoint;
 import braid.postgres.Position;
+import braid.postgres.Table;
 import braid.protocol.Arguments;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
@@ -13,7 +14,9 @@ import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class ProgressWriter {
     private final SourceSpec spec;
     private final TargetTables targets;
     private final Positions positions;
+    private final Set<String> withLaterNews = new HashSet<>();
     private @Nullable CompletableFuture<Checkpoint> next;
     private long writtenThroughMicros;
     private boolean hasUnclosedChanges = true;
@@ -49,6 +53,11 @@ final class ProgressWriter {
         hasUnclosedChanges = true;
     }
 
+    /** A record that is under way will follow this news, but is of a checkpoint that did not know of the migration. */
+    void onNews(Table table) {
+        withLaterNews.add(TableNames.of(spec, table));
+    }
+
     /** Begins to make a record of a checkpoint, unless one is under way or was just written. */
     void prepare(Checkpoint checkpoint, CompletableFuture<?> saved) {
         Feed table = table();
@@ -58,6 +67,7 @@ final class ProgressWriter {
                     ? saved.thenCompose(done -> client.call(new Locate(table.id(), List.of(), Edge.LATEST)))
                     : saved;
             hasUnclosedChanges = false;
+            withLaterNews.clear();
             next = closed.thenApply(done -> checkpoint);
         }
     }
@@ -90,12 +100,11 @@ final class ProgressWriter {
     }
 
     private Stream<String> incompleteIn(Checkpoint checkpoint) {
-        return Stream.concat(
+        Stream<String> listed = Stream.concat(
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table),
-                        checkpoint.tables().values().stream()
-                                .filter(table -> checkpoint.copies().containsKey(table.id())
-                                        || checkpoint.rereads().containsKey(table.id())))
-                .map(table -> TableNames.of(spec, table))
+                        checkpoint.tables().values().stream().filter(checkpoint::awaitsRows))
+                .map(table -> TableNames.of(spec, table));
+        return Stream.concat(listed, withLaterNews.stream())
                 .distinct()
                 .sorted();
     }

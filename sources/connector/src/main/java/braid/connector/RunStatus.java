@@ -66,7 +66,7 @@ final class RunStatus {
         }
     }
 
-    /** Looks at the slot whenever no capture tells of it, until the thread is interrupted. */
+    /** Looks after the slot and the publication whenever no capture does, until the thread is interrupted. */
     void watchSlot() {
         try {
             while (true) {
@@ -130,7 +130,7 @@ final class RunStatus {
 
     private long lookAtSlot() {
         try {
-            return Capture.heldWalBytes(PostgresConnector.configOf(spec, SourceConfig.LAST_EPOCH));
+            return Capture.tend(PostgresConnector.configOf(spec, SourceConfig.LAST_EPOCH));
         } catch (SQLException | SourceException unreachable) {
             return -1;
         }
@@ -139,8 +139,9 @@ final class RunStatus {
     private List<SourceTable> tablesIn(Checkpoint latest) {
         List<SourceTable> tables = new ArrayList<>();
         for (Table table : latest.tables().values()) {
-            TableState how = latest.copies().containsKey(table.id()) ? TableState.COPYING : TableState.LIVE;
-            tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, ""));
+            TableState how = latest.awaitsCopy(table) ? TableState.COPYING : TableState.LIVE;
+            String failure = latest.doubts().failedCopies().getOrDefault(table.id(), "");
+            tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, failure));
         }
         latest.suspended()
                 .forEach((id, suspension) -> tables.add(new SourceTable(

@@ -140,6 +140,7 @@ final class TableSink implements ChangeSink {
     }
 
     private void tell(CapturedChange news) {
+        progress.onNews(news.definition());
         String table = TableNames.ofNews(spec);
         targets.prepare(table, 1);
         Bytes key = Json.write(Json.object().put("source", spec.name()).put("table", news.table()));

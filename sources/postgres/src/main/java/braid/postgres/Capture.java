@@ -56,8 +56,23 @@ public final class Capture {
     /** Returns how much log the server keeps for a source, whether or not that is running. */
     public static long heldWalBytes(SourceConfig source) throws SQLException {
         try (Database database = Database.forQueries(source)) {
-            return Slot.find(database, source).map(Slot::heldBytes).orElse(0L);
+            return heldWalBytes(database, source);
         }
+    }
+
+    /**
+     * Does for a source that does not run what cannot wait: it takes the tables out of the publication whose writes that makes
+     * fail. Returns {@link #heldWalBytes}.
+     */
+    public static long tend(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            new Publisher(database, source).releaseBroken();
+            return heldWalBytes(database, source);
+        }
+    }
+
+    private static long heldWalBytes(Database database, SourceConfig source) throws SQLException {
+        return Slot.find(database, source).map(Slot::heldBytes).orElse(0L);
     }
 
     /**
@@ -105,7 +120,7 @@ public final class Capture {
             SlotStream stream = new SlotStream(replication, catalog, source, checkpoints.saved());
             catalog.execute("SET idle_session_timeout = 0");
             ChangeJson json = new ChangeJson(source, new ValueFormats(catalog));
-            Session session = new Session(stream, rounds, json, sink, handed, checkpoints, backfills);
+            Session session = new Session(stream, rounds, catalog, source, json, sink, handed, checkpoints, backfills);
             failure = null;
             while (!Thread.interrupted()) {
                 session.step(bytes -> heldWalBytes = bytes);

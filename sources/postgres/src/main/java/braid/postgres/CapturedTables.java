@@ -2,34 +2,47 @@ package braid.postgres;
 
 import braid.postgres.ChangeJson.Place;
 import braid.postgres.Checkpoint.Suspension;
+import braid.postgres.TableSurvey.Finding;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Which tables are captured, and under which name and key. When a table's changes cannot be passed on faithfully, it is
- * suspended aloud. When it is captured again, or its rows changed behind the slot's back, it is copied.
+ * suspended aloud. A table stays trusted only while each survey finds that it {@linkplain Table#continues continues} the last,
+ * and the stream has raised no {@link Doubts}. Otherwise it is suspended, defined again and copied.
  */
 final class CapturedTables {
     private final Output output;
     private final ChangeJson json;
     private final Copier copier;
+    private final NewPartitions newPartitions;
+    private final DoubtTracker doubts;
     private final Map<Long, Table> byOid = new HashMap<>();
-    private Map<String, Table> tables;
-    private Map<String, Suspension> suspended;
-    private boolean surveyWanted = true;
+    private final Set<Long> suspendedOids = new HashSet<>();
 
-    CapturedTables(Checkpoint start, Output output, ChangeJson json, Copier copier) {
+    /** For each table, the last description that was held against its definition. */
+    private final Map<Long, PgOutput.Relation> checked = new HashMap<>();
+
+    private Map<String, Table> tables = Map.of();
+    private Map<String, Suspension> suspended = Map.of();
+    private boolean surveyWanted = true;
+    private boolean everSurveyed;
+
+    CapturedTables(Checkpoint start, Output output, ChangeJson json, Copier copier, NewPartitions newPartitions) {
         this.output = output;
         this.json = json;
         this.copier = copier;
-        tables = start.tables();
-        suspended = start.suspended();
-        tables.values().forEach(table -> byOid.put(table.oid(), table));
+        this.newPartitions = newPartitions;
+        doubts = new DoubtTracker(start.doubts());
+        everSurveyed = start.heardThroughMicros() != 0;
+        replace(start.tables(), start.suspended());
     }
 
     Map<String, Table> captured() {
@@ -38,6 +51,10 @@ final class CapturedTables {
 
     Map<String, Suspension> suspended() {
         return suspended;
+    }
+
+    DoubtTracker doubts() {
+        return doubts;
     }
 
     void wantSurvey() {
@@ -50,17 +67,63 @@ final class CapturedTables {
         return wanted;
     }
 
-    void onDescribed(PgOutput.Relation relation) {
-        Table table = byOid.get(relation.oid());
-        surveyWanted |= table == null || !table.layout().equals(relation.layout());
+    /** Returns the table of a row, if it is captured. If the row lacks that table's key, suspends the table there. */
+    Optional<Table> admit(PgOutput.RowChange change, Place place) throws SQLException, InterruptedException {
+        Optional<Table> table = admit(change.relation(), place);
+        if (table.isPresent() && !change.hasValuesOf(table.get().key())) {
+            return refuse(table.get(), place);
+        }
+        return table;
     }
 
     /** Returns the table of a change, if it is captured. If its name or key is not the known one, suspends it there. */
+    @SuppressWarnings("ReferenceEquality") // The parser keeps the object until the table is described again.
     Optional<Table> admit(PgOutput.Relation relation, Place place) throws SQLException, InterruptedException {
+        int xid = place.transaction().xid();
         Table table = byOid.get(relation.oid());
-        if (table == null || fits(table, relation)) {
-            return Optional.ofNullable(table);
+        if (table == null) {
+            return adopt(relation, xid) ? admit(relation, place) : Optional.empty();
         }
+        if (checked.get(table.oid()) != relation) {
+            if (!fits(table, relation)) {
+                return refuse(table, place);
+            } else if (!table.layout().equals(relation.layout())) {
+                doubts.onOtherLayout(table, relation.layout());
+                surveyWanted = true;
+            }
+            checked.put(table.oid(), relation);
+        }
+        if (table.sharesKeys()) {
+            doubts.onPartitionWritten(table, xid);
+        }
+        return Optional.of(table);
+    }
+
+    /** The schema is left to the survey, since a server before release 16 goes on sending a renamed schema's old name. */
+    private static boolean fits(Table table, PgOutput.Relation relation) {
+        Set<String> identity = relation.identity();
+        return table.name().equals(relation.name())
+                && identity.containsAll(table.key())
+                && (relation.fullIdentity() || identity.size() == table.key().size());
+    }
+
+    private boolean adopt(PgOutput.Relation relation, int xid) throws SQLException, InterruptedException {
+        if (suspendedOids.contains(relation.oid()) || doubts.wasSkipped(relation.oid())) {
+            return false;
+        }
+        Set<String> ids = new HashSet<>(tables.keySet());
+        ids.addAll(suspended.keySet());
+        Optional<Table> partition = newPartitions.decide(relation, xid, tables.values(), ids, doubts);
+        if (partition.isPresent()) {
+            Map<String, Table> more = new HashMap<>(tables);
+            more.put(partition.get().id(), partition.get());
+            replace(more, suspended);
+            surveyWanted = true;
+        }
+        return partition.isPresent();
+    }
+
+    private Optional<Table> refuse(Table table, Place place) throws SQLException, InterruptedException {
         String reason = table.id() + " has another name or key now.";
         output.hand(json.suspend(place, table, reason));
         copier.forget(table.id());
@@ -73,47 +136,50 @@ final class CapturedTables {
         return Optional.empty();
     }
 
-    private static boolean fits(Table table, PgOutput.Relation relation) {
-        Set<String> identity = relation.identity();
-        return table.name().equals(relation.name())
-                && table.schema().equals(relation.schema())
-                && identity.containsAll(table.key())
-                && (relation.fullIdentity() || identity.size() == table.key().size());
-    }
-
-    /** Takes a survey's findings on, at its marker. Returns whether anything changed. */
-    boolean apply(List<TableSurvey.Finding> findings) throws SQLException, InterruptedException {
-        Map<String, Table> gone = new TreeMap<>(tables);
-        suspended.forEach((id, suspension) -> gone.put(id, suspension.table()));
-        for (TableSurvey.Finding found : findings) {
-            gone.computeIfPresent(
-                    found.table().id(),
-                    (id, known) -> known.root().equals(found.table().root()) ? null : known);
-        }
-        Map<String, Table> nowCaptured = new HashMap<>();
+    /** Takes a survey's findings on, at its marker. Returns whether any definition or suspension changed. */
+    boolean apply(TableSurvey.Result survey, long markerXid) throws SQLException, InterruptedException {
+        List<Table> known = Stream.concat(
+                        tables.values().stream(), suspended.values().stream().map(Suspension::table))
+                .toList();
+        Review review = new Review(survey, tables, known, doubts, everSurveyed);
+        Map<String, Table> nowCaptured = new HashMap<>(review.tooNew());
         Map<String, Suspension> nowSuspended = new HashMap<>();
-        for (Table table : gone.values()) {
+        for (Table table : review.gone()) {
             // A drop deletes rows. Only a saved suspension has them copied if the table is back after a crash.
             if (tables.containsKey(table.id())) {
-                nowSuspended.put(table.id(), new Suspension(table, table.id() + " is no longer what it was."));
-                copier.forget(table.id());
+                nowSuspended.put(table.id(), suspend(table, table.id() + " is no longer what it was."));
                 surveyWanted = true;
             } else {
                 output.hand(json.drop(output.nextPlace(), table));
             }
         }
-        for (TableSurvey.Finding found : findings) {
+        List<Table> heardFromNow = new ArrayList<>();
+        for (Finding found : review.findings()) {
             Table table = found.table();
             if (nowSuspended.containsKey(table.id())) {
                 continue;
             }
-            if (found.problem().isPresent()) {
-                nowSuspended.put(table.id(), suspend(table, found.problem().get()));
-            } else {
-                capture(table);
+            if (found.problems().isEmpty()) {
+                boolean newlyHeard = review.isNewlyPublished(table);
+                if (newlyHeard) {
+                    heardFromNow.add(table);
+                }
+                capture(table, review.doubtAbout(table), newlyHeard, survey.snapshot(), markerXid);
                 nowCaptured.put(table.id(), table);
+            } else {
+                nowSuspended.put(table.id(), suspend(table, String.join(" ", found.problems())));
             }
         }
+        for (Table table : review.vanished()) {
+            String reason = table.id() + " was dropped or detached before the source found whose partition it was."
+                    + " Its changes were left out.";
+            nowSuspended.put(table.id(), suspend(table, reason));
+            surveyWanted = true;
+        }
+        output.onPublished(heardFromNow);
+        doubts.onSurveyed(survey.snapshot(), review.foundOids(), nowCaptured.keySet(), nowSuspended.keySet());
+        everSurveyed = true;
+        checked.clear();
         if (nowCaptured.equals(tables) && nowSuspended.equals(suspended)) {
             return false;
         }
@@ -130,12 +196,20 @@ final class CapturedTables {
         return new Suspension(table, reason);
     }
 
-    private void capture(Table table) throws SQLException, InterruptedException {
+    private void capture(Table table, Optional<String> doubt, boolean newlyHeard, Snapshot snapshot, long markerXid)
+            throws SQLException, InterruptedException {
         Table earlier = tables.get(table.id());
-        if (earlier == null || !table.looksLike(earlier)) {
+        boolean needsCopy = earlier == null || earlier.wasAdopted() || doubt.isPresent();
+        if (doubt.isPresent()) {
+            suspend(table, table.id() + " " + doubt.get());
+        }
+        if (needsCopy || !table.looksLike(earlier)) {
             output.hand(json.define(output.nextPlace(), table));
         }
-        if (earlier == null || table.needsCopyAfter(earlier)) {
+        if (earlier != null && table.isRelabelledSince(earlier) && !newlyHeard) {
+            doubts.onRelabelled(table, markerXid);
+            surveyWanted = true;
+        } else if (doubts.takeDueCopy(table, snapshot) || needsCopy) {
             copier.startCopy(table.id());
         }
     }
@@ -145,5 +219,7 @@ final class CapturedTables {
         suspended = Map.copyOf(nowSuspended);
         byOid.clear();
         tables.values().forEach(table -> byOid.put(table.oid(), table));
+        suspendedOids.clear();
+        suspended.values().forEach(it -> suspendedOids.add(it.table().oid()));
     }
 }

@@ -14,8 +14,7 @@ import java.util.function.Predicate;
  * @param lsn the end of that transaction's commit, up to which the slot may be confirmed
  * @param commitMicros its commit time, by which it is recognized when the slot sends it again
  * @param heardThroughMicros every commit that had returned by this time, on the database's clock, is before the
- *     checkpoint. A table is complete up to it unless it is named in {@code suspended}, {@code copies} or {@code
- *     rereads}.
+ *     checkpoint. A table is complete up to it unless it is suspended or {@linkplain #awaitsRows awaits rows}.
  * @param tables the tables being captured, by id. It is the same object until a definition changes.
  * @param suspended why the other selected tables are not captured
  * @param rereads for each table, the keys of the rows whose latest change lacked an unchanged large value
@@ -30,16 +29,18 @@ public record Checkpoint(
         Map<String, Suspension> suspended,
         Map<String, Copy> copies,
         Map<String, Set<List<String>>> rereads,
-        Numbering numbering) {
+        Numbering numbering,
+        Doubts doubts) {
 
     /** Release 0.7.0 leaves the later parts out. */
     public Checkpoint {
         numbering = requireNonNullElse(numbering, Numbering.FIRST);
+        doubts = requireNonNullElse(doubts, Doubts.NONE);
     }
 
     /** Returns the checkpoint with which a history begins. */
     static Checkpoint first(Origin origin, long generation, long lsn, Map<String, Suspension> suspended) {
-        return new Checkpoint(origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST);
+        return new Checkpoint(origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST, Doubts.NONE);
     }
 
     /** Returns the same with some tables left out until the next survey, which copies them. */
@@ -69,6 +70,21 @@ public record Checkpoint(
         return with(captured, suspended, copies, rereads);
     }
 
+    /** Returns whether a captured table may lack rows or have wrong ones, until a copy or a reread has ended. */
+    public boolean awaitsRows(Table table) {
+        return awaitsCopy(table) || rereads.containsKey(table.id());
+    }
+
+    /** Returns whether a captured table is being copied, or a survey has yet to decide on that. */
+    public boolean awaitsCopy(Table table) {
+        return copies.containsKey(table.id()) || table.wasAdopted() || doubts.concern(table.id());
+    }
+
+    Checkpoint withDoubts(Doubts others) {
+        return new Checkpoint(
+                origin, generation, lsn, commitMicros, heardThroughMicros, tables, suspended, copies, rereads, numbering, others);
+    }
+
     private Checkpoint with(
             Map<String, Table> tables,
             Map<String, Suspension> suspended,
@@ -84,7 +100,8 @@ public record Checkpoint(
                 suspended,
                 copies,
                 rereads,
-                numbering);
+                numbering,
+                doubts);
     }
 
     private static <T> Map<String, T> without(Map<String, T> byTable, Set<String> ids) {

@@ -1,8 +1,5 @@
 package braid.postgres;
 
-import static java.util.Collections.nCopies;
-import static java.util.stream.Collectors.joining;
-
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -23,14 +20,6 @@ record Chunk(List<Row> rows, boolean last) {
     static final int MOST_KEYS = 500;
 
     private static final int MOST_CHARACTERS = 8 << 20;
-
-    /**
-     * Puts the operators of the key's index in reach for one transaction. Otherwise a type from an extension, such as
-     * citext, would be sorted in its own order but compared as text, and rows would be skipped.
-     */
-    private static final String USE_KEY_OPERATORS = """
-            SELECT set_config('search_path', 'pg_catalog, ' || string_agg(opcnamespace::regnamespace::text, ', '), true)
-            FROM pg_index JOIN pg_opclass c ON c.oid = ANY (indclass) WHERE indrelid = ? AND indisprimary""";
 
     /** Asks for the rows with these keys. If there are none, asks for the rows after a key, or else for the first. */
     record Request(Table table, List<List<String>> keys, List<String> after, Visibility.Demand demand) {
@@ -56,11 +45,9 @@ record Chunk(List<Row> rows, boolean last) {
     }
 
     private static Chunk read(Database database, Request request, int rowsPerFetch) throws SQLException {
-        database.row(USE_KEY_OPERATORS, row -> true, request.table.oid());
         Layout layout = request.table.layout();
-        List<String> parameters = new ArrayList<>(request.after);
-        request.keys.forEach(parameters::addAll);
-        try (PreparedStatement statement = database.prepare(sql(request), parameters)) {
+        ChunkQuery query = new ChunkQuery(database, request);
+        try (PreparedStatement statement = query.prepare()) {
             statement.setFetchSize(rowsPerFetch);
             try (ResultSet result = statement.executeQuery()) {
                 List<Row> rows = new ArrayList<>();
@@ -71,7 +58,7 @@ record Chunk(List<Row> rows, boolean last) {
                     }
                     @Nullable String[] values = new String[layout.names().size()];
                     for (int column = 0; column < values.length; column++) {
-                        String value = result.getString(column + 1);
+                        String value = query.valueOf(result, column);
                         values[column] = value;
                         characters += value == null ? 0 : value.length();
                     }
@@ -80,24 +67,5 @@ record Chunk(List<Row> rows, boolean last) {
                 return new Chunk(rows, false);
             }
         }
-    }
-
-    private static String sql(Request request) {
-        Table table = request.table;
-        String key = list(table.key());
-        String oneKey =
-                table.key().stream().map(column -> "?::" + table.typeOf(column)).collect(joining(", ", "(", ")"));
-        String where = "";
-        if (!request.isCopy()) {
-            where = " WHERE (" + key + ") IN (" + String.join(", ", nCopies(request.keys.size(), oneKey)) + ")";
-        } else if (!request.after.isEmpty()) {
-            where = " WHERE (" + key + ") > " + oneKey;
-        }
-        return "SELECT " + list(table.layout().names()) + " FROM ONLY " + table.id() + where + " ORDER BY " + key
-                + " LIMIT " + MOST_ROWS;
-    }
-
-    private static String list(List<String> columns) {
-        return columns.stream().map(Database::quote).collect(joining(", "));
     }
 }

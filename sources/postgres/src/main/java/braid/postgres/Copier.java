@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import braid.postgres.CapturedChange.Op;
 import braid.postgres.Checkpoint.Copy;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,12 +23,15 @@ final class Copier {
     /** Beyond this, a table is copied instead, which keeps the checkpoint small. */
     private static final int MOST_REREADS = 10_000;
 
+    private static final long REST_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final Output output;
     private final ChangeJson json;
     private final Visibility visibility;
     private final Map<String, Copy> copies = new LinkedHashMap<>();
     private final Map<String, Copy> unswept = new LinkedHashMap<>();
     private final Map<String, Set<List<String>>> rereads = new LinkedHashMap<>();
+    private final Map<String, Long> restingSince = new HashMap<>();
     private @Nullable Window window;
     private boolean copiedLast;
 
@@ -51,7 +55,7 @@ final class Copier {
         return keys;
     }
 
-    boolean hasWork() {
+    private boolean hasWork() {
         return !copies.isEmpty() || !rereads.isEmpty();
     }
 
@@ -59,8 +63,14 @@ final class Copier {
         return window != null;
     }
 
-    boolean isCopying(String table) {
-        return copies.containsKey(table);
+    /** Returns whether a chunk could be asked for now. */
+    boolean hasDueWork() {
+        return hasDue(copies) || hasDue(rereads);
+    }
+
+    /** Lets a table whose chunk has failed rest, while the others go on. */
+    void putOff(String table) {
+        restingSince.put(table, System.nanoTime());
     }
 
     /** Starts from the first row, also if a copy is under way. Must be called at a marker. */
@@ -106,10 +116,11 @@ final class Copier {
 
     /** Chooses the next chunk, and starts to watch the live changes of its table. */
     Optional<Chunk.Request> openWindow(Map<String, Table> tables) {
-        if (!hasWork() || !visibility.hasBarrier()) {
+        restingSince.values().removeIf(since -> System.nanoTime() - since >= REST_NANOS);
+        if (!hasDueWork() || !visibility.hasBarrier()) {
             return Optional.empty();
         }
-        copiedLast = rereads.isEmpty() || (!copies.isEmpty() && !copiedLast);
+        copiedLast = !hasDue(rereads) || (hasDue(copies) && !copiedLast);
         Chunk.Request request;
         if (copiedLast) {
             Map.Entry<String, Copy> turn = rotate(copies);
@@ -188,10 +199,16 @@ final class Copier {
         return Optional.ofNullable(window).filter(open -> open.isOn(table));
     }
 
-    /** Returns the first entry, and moves it to the end. */
-    private static <T> Map.Entry<String, T> rotate(Map<String, T> queue) {
-        Map.Entry<String, T> first =
-                Map.Entry.copyOf(queue.entrySet().iterator().next());
+    private boolean hasDue(Map<String, ?> queue) {
+        return !restingSince.keySet().containsAll(queue.keySet());
+    }
+
+    /** Returns the first entry that does not rest, and moves it to the end. */
+    private <T> Map.Entry<String, T> rotate(Map<String, T> queue) {
+        Map.Entry<String, T> first = Map.Entry.copyOf(queue.entrySet().stream()
+                .filter(entry -> !restingSince.containsKey(entry.getKey()))
+                .findFirst()
+                .orElseThrow());
         queue.remove(first.getKey());
         queue.put(first.getKey(), first.getValue());
         return first;

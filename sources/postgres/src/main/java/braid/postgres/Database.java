@@ -41,6 +41,7 @@ final class Database implements AutoCloseable {
     }
 
     private final Connection connection;
+    private final ServerText text;
 
     private Database(SourceConfig source, Properties options) throws SQLException {
         DatabaseUrl url = source.url();
@@ -58,6 +59,7 @@ final class Database implements AutoCloseable {
         try {
             execute(SETTINGS);
             pinCurrency();
+            text = new ServerText(this, row("SHOW server_encoding", row -> row.getString(1)));
             MessageLimit.impose(connection);
         } catch (SQLException e) {
             close();
@@ -108,6 +110,7 @@ final class Database implements AutoCloseable {
         Properties options = new Properties();
         options.setProperty("replication", "database");
         options.setProperty("preferQueryMode", "simple");
+        options.setProperty("allowEncodingChanges", "true");
         return new Database(source, options);
     }
 
@@ -117,6 +120,10 @@ final class Database implements AutoCloseable {
 
     Connection connection() {
         return connection;
+    }
+
+    ServerText text() {
+        return text;
     }
 
     void execute(String sql) throws SQLException {

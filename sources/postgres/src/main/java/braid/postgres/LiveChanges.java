@@ -19,7 +19,7 @@ record LiveChanges(Output output, ChangeJson json, CapturedTables tables, Copier
         if (output.isLeftToCopy(change.relation(), change.lsn())) {
             return;
         }
-        Optional<Table> admitted = tables.admit(change.relation(), deletion);
+        Optional<Table> admitted = tables.admit(change, deletion);
         if (admitted.isEmpty()) {
             return;
         }

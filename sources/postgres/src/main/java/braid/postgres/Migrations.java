@@ -5,8 +5,8 @@ import java.util.Set;
 
 /** The errors that a statement gets when another session is altering its table. */
 final class Migrations {
-    /** A lock timeout, a deadlock, no such table, no such schema, no such member of a publication, and no right. */
-    private static final Set<String> STATES = Set.of("55P03", "40P01", "42P01", "3F000", "42704", "42501");
+    /** A lock timeout, a deadlock, no such table, no such schema, a publication that lacks or has the member, and no right. */
+    private static final Set<String> STATES = Set.of("55P03", "40P01", "42P01", "3F000", "42704", "42710", "42501");
 
     private Migrations() {}
 

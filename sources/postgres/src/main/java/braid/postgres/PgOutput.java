@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,7 +46,11 @@ final class PgOutput {
             Relation relation,
             CapturedChange.Op op,
             @Nullable Row before,
-            @Nullable Row after) implements Message {}
+            @Nullable Row after) implements Message {
+        boolean hasValuesOf(List<String> key) {
+            return (before == null || before.hasValuesOf(key)) && (after == null || after.hasValuesOf(key));
+        }
+    }
 
     record Truncate(long lsn, List<Relation> relations) implements Message {}
 
@@ -53,9 +58,14 @@ final class PgOutput {
     record Emitted(String prefix, String content) implements Message {}
 
     private final Map<Long, Relation> relations = new HashMap<>();
+    private final ServerText serverText;
+
+    PgOutput(ServerText serverText) {
+        this.serverText = serverText;
+    }
 
     /** Returns nothing for the messages that name a type or an origin. */
-    Optional<Message> parse(ByteBuffer in, long lsn) {
+    Optional<Message> parse(ByteBuffer in, long lsn) throws SQLException {
         char kind = (char) in.get();
         return switch (kind) {
             case 'B' -> Optional.of(new Begin(in.getLong(), in.getLong() + EPOCH_MICROS, in.getInt()));
@@ -70,14 +80,14 @@ final class PgOutput {
             case 'T' -> Optional.of(truncate(in, lsn));
             case 'M' -> {
                 skipFlagsAndLsn(in);
-                yield Optional.of(new Emitted(terminated(in), text(in, in.getInt())));
+                yield Optional.of(new Emitted(terminated(in), UTF_8.decode(in.position(in.position() + Integer.BYTES)).toString()));
             }
             case 'Y', 'O' -> Optional.empty();
             default -> throw new IllegalStateException("pgoutput sent a message of the unknown kind " + kind + ".");
         };
     }
 
-    private Relation relation(ByteBuffer in) {
+    private Relation relation(ByteBuffer in) throws SQLException {
         long oid = oid(in);
         String schema = terminated(in);
         String name = terminated(in);
@@ -100,7 +110,7 @@ final class PgOutput {
         return relation;
     }
 
-    private RowChange rowChange(ByteBuffer in, long lsn, CapturedChange.Op op) {
+    private RowChange rowChange(ByteBuffer in, long lsn, CapturedChange.Op op) throws SQLException {
         Relation relation = knownRelation(in);
         Row before = null;
         Row after = null;
@@ -117,7 +127,7 @@ final class PgOutput {
     }
 
     /** An old key is sent as a whole row, with nulls that are not the row's values. */
-    private static Row row(ByteBuffer in, Relation relation, boolean onlyKey) {
+    private Row row(ByteBuffer in, Relation relation, boolean onlyKey) throws SQLException {
         @Nullable String[] values = new String[in.getShort()];
         BitSet absent = new BitSet();
         for (int column = 0; column < values.length; column++) {
@@ -154,7 +164,7 @@ final class PgOutput {
         return Integer.toUnsignedLong(in.getInt());
     }
 
-    private static String terminated(ByteBuffer in) {
+    private String terminated(ByteBuffer in) throws SQLException {
         int length = 0;
         while (in.get(in.position() + length) != 0) {
             length++;
@@ -164,8 +174,8 @@ final class PgOutput {
         return text;
     }
 
-    private static String text(ByteBuffer in, int length) {
-        String text = new String(in.array(), in.arrayOffset() + in.position(), length, UTF_8);
+    private String text(ByteBuffer in, int length) throws SQLException {
+        String text = serverText.decode(in.array(), in.arrayOffset() + in.position(), length);
         in.position(in.position() + length);
         return text;
     }

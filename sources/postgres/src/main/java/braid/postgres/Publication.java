@@ -28,9 +28,13 @@ record Publication(String name, long version, boolean whole) {
         return find(database, source).orElseThrow();
     }
 
-    static void dropIfOwn(Database database, SourceConfig source) throws SQLException {
+    static boolean isOwn(Database database, SourceConfig source) throws SQLException {
         String sql = "SELECT FROM pg_publication WHERE pubname = ? AND pg_has_role(pubowner, 'USAGE')";
-        if (!database.rows(sql, row -> true, source.slot()).isEmpty()) {
+        return !database.rows(sql, row -> true, source.slot()).isEmpty();
+    }
+
+    static void dropIfOwn(Database database, SourceConfig source) throws SQLException {
+        if (isOwn(database, source)) {
             database.execute("DROP PUBLICATION " + source.slot());
         }
     }

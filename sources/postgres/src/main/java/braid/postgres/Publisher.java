@@ -3,6 +3,7 @@ package braid.postgres;
 import braid.postgres.TableSurvey.Finding;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,9 @@ final class Publisher {
     private static final String LONG_WAIT = "2s";
 
     private static final String SHORT_WAIT = "20ms";
+
+    /** The first cluster version whose sources all take a root out again when one of its partitions loses its key. */
+    private static final int VERSION_WITH_ROOTS = 9;
 
     /** The members that this role may take out. */
     private static final String MEMBERS = """
@@ -52,7 +56,7 @@ final class Publisher {
     }
 
     /** Surveys and publishes the tables. Each finding that it returns has a problem, or else is published. */
-    TableSurvey.Result publishAll(boolean withRoots) throws SQLException {
+    TableSurvey.Result publishAll(int clusterVersion) throws SQLException {
         releaseBroken();
         TableSurvey tables = new TableSurvey(database, source);
         TableSurvey.Result survey = tables.all();
@@ -66,7 +70,7 @@ final class Publisher {
             wanted.add(found.table().oid());
             found.top().filter(top -> !unfitRoots.contains(top.oid())).ifPresent(root -> {
                 wanted.add(root.oid());
-                if (withRoots && root.owned() && found.table().rootMembership() == 0) {
+                if (clusterVersion >= VERSION_WITH_ROOTS && root.owned() && found.table().rootMembership() == 0) {
                     missing.add(root.id());
                 }
             });
@@ -76,8 +80,12 @@ final class Publisher {
         }
         List<String> others =
                 database.rows(OTHER_MEMBERS, row -> row.getString(1), source.slot(), Database.arrayOf(wanted));
-        int altered = alter("DROP", others) + (ownsPublication() ? alter("ADD", List.copyOf(missing)) : 0);
-        return withLockedSuspended(altered > 0 ? tables.all() : survey);
+        if (!missing.isEmpty() && !Publication.isOwn(database, source)) {
+            missing.clear();
+        }
+        alter("DROP", others);
+        alter("ADD", missing);
+        return withLockedSuspended(others.isEmpty() && missing.isEmpty() ? survey : tables.all());
     }
 
     private static TableSurvey.Result withLockedSuspended(TableSurvey.Result survey) {
@@ -93,16 +101,11 @@ final class Publisher {
         return found.problems().isEmpty() && found.table().membership() == 0;
     }
 
-    private boolean ownsPublication() throws SQLException {
-        return Publication.isOwn(database, source);
-    }
-
-    /** Returns how many it has tried. */
-    private int alter(String verb, List<String> tables) throws SQLException {
+    private void alter(String verb, Collection<String> tables) throws SQLException {
         for (String table : tables) {
             try {
-                database.execute("SET lock_timeout = '" + lockWait + "'");
-                database.execute("ALTER PUBLICATION " + source.slot() + " " + verb + " TABLE ONLY " + table);
+                database.execute("SET LOCAL lock_timeout = '%s'; ALTER PUBLICATION %s %s TABLE ONLY %s"
+                        .formatted(lockWait, source.slot(), verb, table));
             } catch (SQLException e) {
                 if (!Migrations.gotInTheWay(e)) {
                     throw e;
@@ -110,9 +113,5 @@ final class Publisher {
                 lockWait = SHORT_WAIT;
             }
         }
-        if (!tables.isEmpty()) {
-            database.execute("SET lock_timeout = '" + LONG_WAIT + "'");
-        }
-        return tables.size();
     }
 }

@@ -1,7 +1,6 @@
 package braid.postgres;
 
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,37 +9,50 @@ import java.util.Optional;
  *
  * @param marker text that no other round uses
  */
-record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
+record Round(String marker, boolean survey, Optional<Chunk.Request> request, int clusterVersion) {
     /**
      * What a round has found.
      *
      * @param chunk empty if none was asked for, or it could not be read yet
      * @param outdated whether that was because its table has been altered
+     * @param failure the server's refusal, if that was why
      */
     record Result(
-            Optional<List<TableSurvey.Finding>> findings,
+            Optional<TableSurvey.Result> survey,
+            Optional<Chunk.Request> request,
             Optional<Chunk> chunk,
             boolean outdated,
+            Optional<String> failure,
             Snapshot snapshot,
             long markerXid) {}
 
     Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
         TableSurvey tables = new TableSurvey(database, source);
-        Optional<List<TableSurvey.Finding>> findings = survey ? Optional.of(tables.publishAll()) : Optional.empty();
+        Optional<TableSurvey.Result> findings = survey ? Optional.of(new Publisher(database, source).publishAll(clusterVersion)) : Optional.empty();
         database.connection().setAutoCommit(false);
         // The lock lasts until the marker is committed, so no TRUNCATE or migration comes between it and the chunk.
         boolean current = request.isPresent()
                 && lock(database, request.get().table())
                 && tables.isCurrent(request.get().table());
-        Snapshot snapshot = database.row("SELECT pg_current_snapshot()", row -> Snapshot.parse(row.getString(1)));
-        Optional<Chunk> chunk = current && request.get().demand().isMetBy(snapshot)
-                ? Optional.of(Chunk.read(database, request.get(), sizes))
-                : Optional.empty();
+        Snapshot snapshot = database.snapshot();
+        Optional<Chunk> chunk = Optional.empty();
+        Optional<String> failure = Optional.empty();
+        if (current && request.get().demand().isMetBy(snapshot)) {
+            try {
+                chunk = Optional.of(Chunk.read(database, request.get(), sizes));
+            } catch (SQLException e) {
+                if (database.connection().isClosed() || e instanceof FetchSizes.Shrunk) {
+                    throw e;
+                }
+                database.connection().rollback();
+                failure = Optional.of(String.valueOf(e.getMessage()));
+            }
+        }
         String emit = "SELECT pg_current_xact_id(), pg_logical_emit_message(true, ?, ?::text)";
         long xid = database.row(emit, row -> row.getLong(1), source.slot(), marker);
         database.connection().commit();
         database.connection().setAutoCommit(true);
-        return new Result(findings, chunk, request.isPresent() && !current, snapshot, xid);
+        return new Result(findings, request, chunk, request.isPresent() && !current, failure, snapshot, xid);
     }
 
     private static boolean lock(Database database, Table table) throws SQLException {

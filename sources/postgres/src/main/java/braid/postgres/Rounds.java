@@ -63,6 +63,7 @@ final class Rounds implements AutoCloseable {
                 if (slot.readerPid() != serverPid) {
                     throw new SQLException("The server has ended the connection that read the slot.");
                 }
+                new Publisher(database, source).releaseBroken(); // No survey runs while the stream is far behind.
                 return slot;
             });
         }

@@ -16,6 +16,15 @@ record Row(Layout layout, @Nullable String[] values, BitSet absent) {
         return absent.isEmpty();
     }
 
+    boolean hasValuesOf(List<String> key) {
+        for (String name : key) {
+            if (values[layout.names().indexOf(name)] == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     List<String> valuesOf(List<String> key) {
         return key.stream()
                 .map(name -> requireNonNull(values[layout.names().indexOf(name)], name))

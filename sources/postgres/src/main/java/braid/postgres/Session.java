@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongConsumer;
-import java.util.Map;
 
 /** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
 final class Session {
@@ -22,6 +21,7 @@ final class Session {
     private final Checkpoint start;
     private final SlotStream stream;
     private final Rounds rounds;
+    private final ChangeSink sink;
     private final Continuity continuity;
     private final Output output;
     private final Checkpoints checkpoints;
@@ -42,6 +42,8 @@ final class Session {
     Session(
             SlotStream stream,
             Rounds rounds,
+            Database catalog,
+            SourceConfig source,
             ChangeJson json,
             ChangeSink sink,
             Handed handed,
@@ -49,6 +51,7 @@ final class Session {
             Backfills backfills) {
         this.stream = stream;
         this.rounds = rounds;
+        this.sink = sink;
         this.checkpoints = checkpoints;
         this.backfills = backfills;
         start = checkpoints.saved();
@@ -56,7 +59,7 @@ final class Session {
         output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
         copier = new Copier(start, output, json, visibility);
-        tables = new CapturedTables(start, output, json, copier);
+        tables = new CapturedTables(start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity));
         live = new LiveChanges(output, json, tables, copier);
     }
 
@@ -78,12 +81,14 @@ final class Session {
         }
         if (rounds.isIdle() && now - roundEnded >= pauseNanos()) {
             boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
-            rounds.start(new Round(UUID.randomUUID().toString(), survey, copier.openWindow(tables.captured())));
+            surveyed = survey ? now : surveyed;
+            Optional<Chunk.Request> request = copier.openWindow(tables.captured());
+            rounds.start(new Round(UUID.randomUUID().toString(), survey, request, sink.clusterVersion()));
         }
     }
 
     private long pauseNanos() {
-        if (!copier.hasWork()) {
+        if (!copier.hasDueWork()) {
             return HEARTBEAT_NANOS;
         }
         return chunkFailed ? RETRY_NANOS : 0;
@@ -105,8 +110,6 @@ final class Session {
             }
         } else if (message instanceof PgOutput.Truncate truncate) {
             live.onTruncate(truncate);
-        } else if (message instanceof PgOutput.Relation relation) {
-            tables.onDescribed(relation);
         } else if (message instanceof PgOutput.Emitted emitted) {
             atMarker |= rounds.awaits(emitted);
         }
@@ -120,14 +123,12 @@ final class Session {
             output.onEarlierTransactionsEnded();
         }
         chunkFailed = copier.hasWindow() && result.chunk().isEmpty();
+        result.request().ifPresent(request -> noteOutcome(request.table(), result));
         copier.closeWindow(result.chunk());
         copier.sweep(tables.captured());
         boolean redefined = false;
-        if (result.findings().isPresent()) {
-            Map<String, Table> before = tables.captured();
-            redefined = tables.apply(result.findings().get());
-            output.onPublished(publishedSince(before));
-            surveyed = System.nanoTime();
+        if (result.survey().isPresent()) {
+            redefined = tables.apply(result.survey().get(), result.markerXid());
         } else if (result.outdated()) {
             tables.wantSurvey();
         }
@@ -144,14 +145,13 @@ final class Session {
         roundEnded = System.nanoTime();
     }
 
-    /** Returns the tables whose copy has just begun, and whose rows the sender may have left out before. */
-    private List<Table> publishedSince(Map<String, Table> before) {
-        return tables.captured().values().stream()
-                .filter(table -> {
-                    Table earlier = before.get(table.id());
-                    return (earlier == null || earlier.membership() != table.membership()) && copier.isCopying(table.id());
-                })
-                .toList();
+    private void noteOutcome(Table table, Round.Result result) {
+        if (result.failure().isPresent()) {
+            copier.putOff(table.id());
+            tables.doubts().onCopyFailed(table, "It cannot be copied: " + result.failure().get());
+        } else if (result.chunk().isPresent()) {
+            tables.doubts().onChunkRead(table);
+        }
     }
 
     private void checkpoint(PgOutput.Commit commit) throws InterruptedException {
@@ -166,6 +166,7 @@ final class Session {
                 tables.suspended(),
                 copier.copies(),
                 copier.rereads(),
-                output.numbering()));
+                output.numbering(),
+                tables.doubts().doubts()));
     }
 }

@@ -20,7 +20,7 @@ import org.postgresql.replication.PGReplicationStream;
 final class SlotStream {
     private static final int STATUS_INTERVAL_MS = 100;
 
-    private final PgOutput parser = new PgOutput();
+    private final PgOutput parser;
     private final PGReplicationStream stream;
     private final Checkpoint start;
     private final int serverPid;
@@ -28,12 +28,16 @@ final class SlotStream {
 
     SlotStream(Database replication, Database queries, SourceConfig source, Checkpoint start) throws SQLException {
         this.start = start;
+        parser = new PgOutput(queries.text());
         History.requireSameServer(replication, start);
         History.requireSlot(queries, source, start);
         PGConnection connection = replication.connection().unwrap(PGConnection.class);
         serverPid = replication.row("SELECT pg_backend_pid()", row -> row.getInt(1));
         // The server's timeout is how a connection that has gone silent is noticed, so it must be on.
         replication.execute("SET wal_sender_timeout = " + Database.PATIENCE.toMillis());
+        if (queries.text().isRaw()) {
+            replication.execute("SET client_encoding = SQL_ASCII"); // Which converts nothing.
+        }
         stream = connection
                 .getReplicationAPI()
                 .replicationStream()

@@ -3,7 +3,6 @@ package braid.postgres;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ public record Table(
      * @param highestColumn the highest column number so far, also of a dropped or generated one
      * @param ancestry the tables that it is a partition of, with the transactions that attached it; or empty
      * @param rootMembership as {@code membership}, for the root of a partition
-     * @param types for each of its types that has any, a digest of the enums' labels and composites' attributes in it
+     * @param labels a digest of the enums' labels and the composites' attributes in its columns' types, or empty
      * @param currency the locale in which its money is printed, unless that is C or it has none
      */
     public record Stamps(
@@ -54,7 +53,7 @@ public record Table(
             int highestColumn,
             String ancestry,
             long rootMembership,
-            Map<Long, String> types,
+            String labels,
             String currency) {}
 
     /** A table of which no more is known. */
@@ -116,19 +115,13 @@ public record Table(
                 && (earlier.stamps == null || requireNonNull(stamps).ancestry.equals(earlier.stamps.ancestry));
     }
 
-    /** Returns whether an enum or a composite type that the table had already has been altered. */
+    /** A column of a further enum or composite type counts too, since nothing is known of that type's past. */
     boolean isRelabelledSince(Table earlier) {
-        Map<Long, String> now = requireNonNull(stamps).types;
-        return earlier.stamps != null
-                && earlier.stamps.types.entrySet().stream()
-                        .anyMatch(was ->
-                                !now.getOrDefault(was.getKey(), was.getValue()).equals(was.getValue()));
+        return earlier.stamps != null && !requireNonNull(stamps).labels.equals(earlier.stamps.labels);
     }
 
-    /** Returns whether it has an enum or a composite type that it lacked before, and of whose past nothing is known. */
-    boolean hasNewLabelsSince(Table earlier) {
-        return earlier.stamps != null
-                && !earlier.stamps.types.keySet().containsAll(requireNonNull(stamps).types.keySet());
+    boolean isSiblingOf(Table other) {
+        return root.equals(other.root) && key.equals(other.key) && rootMembership() == other.rootMembership();
     }
 
     /** Returns whether it shares its keys with the other partitions of its root. */

@@ -4,6 +4,8 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Finds, for one survey, what the text of each type's values depends on. That can change with no trace in any row. */
 final class TypeStamps {
@@ -41,14 +43,13 @@ final class TypeStamps {
         this.database = database;
     }
 
-    /** See {@link Table.Stamps#types}. */
-    Map<Long, String> labelsOf(List<Table.Column> columns) throws SQLException {
-        Map<Long, String> labels = new HashMap<>();
+    /** See {@link Table.Stamps#labels}. */
+    String labelsOf(List<Table.Column> columns) throws SQLException {
+        Set<String> labels = new TreeSet<>();
         for (Table.Column column : columns) {
-            labels.put(column.typeOid(), of(column.typeOid()).labels);
+            labels.add(of(column.typeOid()).labels);
         }
-        labels.values().removeIf(String::isEmpty);
-        return Map.copyOf(labels);
+        return String.join("", labels);
     }
 
     /** See {@link Table.Stamps#currency}. */
