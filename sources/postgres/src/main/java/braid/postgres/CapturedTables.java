@@ -88,7 +88,7 @@ final class CapturedTables {
             if (!fits(table, relation)) {
                 return refuse(table, place);
             } else if (!table.layout().equals(relation.layout())) {
-                doubts.onOtherLayout(table, relation.layout());
+                doubts.onOtherLayout(table, relation.layout(), xid);
                 surveyWanted = true;
             }
             checked.put(table.oid(), relation);

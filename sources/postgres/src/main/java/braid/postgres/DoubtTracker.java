@@ -2,23 +2,23 @@ package braid.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.postgres.Doubts.OtherLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Gathers a session's {@link Doubts}, and holds each against the surveys until one settles it. */
 final class DoubtTracker {
-    private final Map<String, Set<Layout>> layouts = new HashMap<>();
+    private final Map<String, List<OtherLayout>> layouts = new HashMap<>();
     private final Map<String, Integer> lastWriters;
     private final Map<Long, Doubts.Skip> skipped;
     private final Map<String, Long> relabelled;
     private final Map<String, String> failedCopies;
 
     DoubtTracker(Doubts start) {
-        start.layouts().forEach((table, seen) -> layouts.put(table, new HashSet<>(seen)));
+        start.layouts().forEach((table, seen) -> layouts.put(table, new ArrayList<>(seen)));
         lastWriters = new HashMap<>(start.lastWriters());
         skipped = new HashMap<>(start.skipped());
         relabelled = new HashMap<>(start.relabelled());
@@ -26,26 +26,29 @@ final class DoubtTracker {
     }
 
     Doubts doubts() {
-        Map<String, Set<Layout>> seen = new HashMap<>();
-        layouts.forEach((table, others) -> seen.put(table, Set.copyOf(others)));
+        Map<String, List<OtherLayout>> seen = new HashMap<>();
+        layouts.forEach((table, others) -> seen.put(table, List.copyOf(others)));
         return new Doubts(
                 seen, Map.copyOf(lastWriters), Map.copyOf(skipped), Map.copyOf(relabelled), Map.copyOf(failedCopies));
     }
 
-    void onOtherLayout(Table table, Layout layout) {
-        layouts.computeIfAbsent(table.id(), id -> new HashSet<>()).add(layout);
+    void onOtherLayout(Table table, Layout layout, int xid) {
+        List<OtherLayout> seen = layouts.computeIfAbsent(table.id(), id -> new ArrayList<>());
+        if (seen.stream().noneMatch(other -> other.layout().equals(layout))) {
+            seen.add(new OtherLayout(layout, xid));
+        }
     }
 
     /** Returns whether a row was passed on with other columns than the first ones of this definition, and forgets those rows. */
-    boolean takeMisfits(Table table) {
-        Set<Layout> seen = layouts.get(table.id());
+    boolean takeMisfits(Table table, Snapshot snapshot) {
+        List<OtherLayout> seen = layouts.get(table.id());
         if (seen == null) {
             return false;
         }
         Layout own = table.layout();
-        seen.removeIf(own::startsWith);
-        // A longer layout comes of a migration that this survey was too early for.
-        boolean misfits = seen.removeIf(layout -> !layout.startsWith(own));
+        seen.removeIf(other -> own.startsWith(other.layout()));
+        // The others may come of a migration that this survey was too early for.
+        boolean misfits = seen.removeIf(other -> snapshot.sees(other.xid()));
         if (seen.isEmpty()) {
             layouts.remove(table.id());
         }

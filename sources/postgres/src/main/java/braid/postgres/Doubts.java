@@ -1,8 +1,8 @@
 package braid.postgres;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param failedCopies for each table whose last chunk could not be read, why
  */
 public record Doubts(
-        Map<String, Set<Layout>> layouts,
+        Map<String, List<OtherLayout>> layouts,
         Map<String, Integer> lastWriters,
         Map<Long, Skip> skipped,
         Map<String, Long> relabelled,
         Map<String, String> failedCopies) {
     static final Doubts NONE = new Doubts(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+
+    /** The transaction is the first that had such a row. */
+    public record OtherLayout(Layout layout, int xid) {}
 
     /**
      * The first row that was left out.

@@ -95,7 +95,7 @@ final class Review {
     /** Returns what readers must be told before the table is defined and copied. Call it once for each table. */
     Optional<String> doubtAbout(Table table) {
         Table earlier = captured.get(table.id());
-        boolean misfits = doubts.takeMisfits(table);
+        boolean misfits = doubts.takeMisfits(table, survey.snapshot());
         if (earlier == null && (!everSurveyed || known.containsKey(table.id()))) {
             return Optional.empty(); // Its first copy, or the end of a suspension.
         } else if ((earlier == null || earlier.wasAdopted()) && !wasHeardFromItsFirstRow(table)) {

@@ -27,14 +27,12 @@ final class SourceCheckTest extends SourceFixture {
                 create unlogged table scratch (id int primary key);
                 create table "No Identity" (id int primary key); alter table "No Identity" replica identity nothing""");
 
-        assertThat(SourceCheck.problems(source)).hasSize(7);
+        assertThat(SourceCheck.problems(source)).hasSize(8);
         assertThatThrownBy(() -> SourceCheck.requireNew(source)).hasMessageContaining("wal_level is replica");
         assertThat(postgres.query("select 1 from pg_publication")).isEmpty();
 
         runRemedies();
         restart();
-        assertThat(SourceCheck.problems(source)).singleElement().asString().contains("only by its owner");
-        runRemedies();
         follow();
         assertCopied("public.theirs");
     }
@@ -49,6 +47,30 @@ final class SourceCheckTest extends SourceFixture {
         assertThatThrownBy(() -> SourceCheck.requireNew(source))
                 .hasMessageContainingAll(
                         "public.a has no primary key", "public.b has a deferrable", "public.c has a generated");
+    }
+
+    @Test
+    void aSuperusersTablesAreFollowedWithoutItsRights() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders values (1)");
+
+        runRemedies();
+        follow();
+
+        assertCopied("public.orders");
+        assertThat(postgres.query("select pg_has_role('app', 'postgres', 'member')")).containsExactly("f");
+    }
+
+    @Test
+    void aPatternThatCanOnlyBeAMistakeIsRefused() throws Exception {
+        sql("create table orders (id int primary key); create table secrets (id int primary key)");
+        List<String> excluded = List.of("public.SECRETS", "public.secret", "PUBLIC.s*", "public.later*");
+
+        assertThat(SourceCheck.problems(
+                        new SourceConfig("shop", source.url(), source.password(), source.tables(), excluded, 0)))
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains("public.SECRETS", "the case of public.secrets"),
+                        problem -> assertThat(problem).contains("public.secret.", "end it with a star"),
+                        problem -> assertThat(problem).contains("PUBLIC.s*"));
     }
 
     @Test

@@ -66,6 +66,25 @@ final class SourceConfigTest {
                 .noneMatch(name -> source.selection().test(List.of(name)));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"public.Sala\"ries", " public.Sala\"ries ", "public.\"Sala\"\"ries\"", "\"public\".*"})
+    void aPatternMayBeQuotedAsInSqlOrFollowASpace(String pattern) {
+        SourceConfig source = new SourceConfig("shop", URL, new Password.None(), List.of("*.*"), List.of(pattern), 0);
+
+        assertThat(source.selection()).rejects(List.of("public.Sala\"ries")).accepts(List.of("sales.orders"));
+    }
+
+    @Test
+    void aNamedAuthorityIsCheckedOrElseTheSourceIsRefused() {
+        String url = "postgresql://app@127.0.0.1:1/shop?sslrootcert=ca.pem";
+
+        assertThat(DatabaseUrl.parse(url + "&sslmode=require").tls()).containsEntry("sslmode", "verify-ca");
+        for (String weaker : List.of(url, url + "&sslmode=prefer")) {
+            SourceConfig source = new SourceConfig("shop", DatabaseUrl.parse(weaker), new Password.None(), List.of("*.*"));
+            assertThatThrownBy(() -> SourceCheck.requireNew(source)).hasMessageContaining("sslmode=verify-full");
+        }
+    }
+
     @Test
     void aNameThatNoSlotCanHaveAndATableWithoutItsSchemaAreRefused() {
         assertThatThrownBy(() -> new SourceConfig("My shop", URL, new Password.None(), List.of("public.*")))

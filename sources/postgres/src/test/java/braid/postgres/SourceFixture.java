@@ -126,8 +126,18 @@ abstract class SourceFixture {
         hearAll();
         await("the end of copying", () -> {
             Checkpoint checkpoint = sink.checkpoint();
-            return checkpoint.copies().isEmpty() && checkpoint.rereads().isEmpty();
+            return checkpoint.tables().values().stream().noneMatch(checkpoint::awaitsRows);
         });
+    }
+
+    /** Runs each text in a transaction of its own while no capture runs. Returns once a survey and its copies have ended. */
+    void whileStopped(String... transactions) throws Exception {
+        stopCapture();
+        for (String statements : transactions) {
+            sql(statements);
+        }
+        startCapture();
+        catchUp();
     }
 
     /** For tables of integers and text, whose JSON is the same as PostgreSQL's own. */

@@ -1,0 +1,58 @@
+package braid.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Altering a type changes the text of its values, with no trace in any table. */
+final class AlteredTypesTest extends SourceFixture {
+    private static final String ORDERS = "public.orders";
+
+    @BeforeEach
+    void followOrders() throws Exception {
+        sql("""
+                create type state as enum ('new', 'paid'); create domain states as state[]; create type pair as (a int);
+                create table orders (id int primary key, states states); insert into orders values (1, '{new}');
+                create table pairs (id int primary key, pair pair); insert into pairs values (1, row(1))""");
+        follow();
+    }
+
+    @Test
+    void aRenamedLabelAndAnAddedAttributeReachTheRowsThatHaveThem() throws Exception {
+        whileStopped("alter type state rename value 'new' to 'open'", "alter type pair add attribute b int");
+
+        assertCopied(ORDERS);
+        assertThat(sink.rows("public.pairs")).extracting(row -> row.get("pair").asText()).containsExactly("(1,)");
+    }
+
+    @Test
+    void aLabelThatIsRenamedAndRenamedBackLeavesNoRowWithTheOtherName() throws Exception {
+        whileStopped(
+                "alter type state rename value 'new' to 'open'",
+                "insert into orders values (2, '{open}')",
+                "alter type state rename value 'open' to 'new'");
+
+        assertCopied(ORDERS);
+    }
+
+    @Test
+    void aRowThatWasWrittenBeforeTheRenamingAndCommittedLongAfterIsPassedOnAndMended() throws Exception {
+        try (Connection open = postgres.connect();
+                Statement statement = open.createStatement()) {
+            statement.execute("begin; insert into orders values (2, '{new}')");
+            sql("alter type state rename value 'new' to 'open'");
+            await("the notice", () -> !sink.changes(ORDERS, CapturedChange.Op.SUSPEND).isEmpty());
+            hearAll();
+            Checkpoint meanwhile = sink.checkpoint();
+            assertThat(List.of(meanwhile.tables().get(ORDERS))).allMatch(meanwhile::awaitsRows);
+            statement.execute("commit");
+        }
+
+        assertCopied(ORDERS);
+        assertThat(sink.changes(ORDERS, CapturedChange.Op.CREATE)).hasSize(1);
+    }
+}
