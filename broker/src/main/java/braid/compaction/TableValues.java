@@ -138,12 +138,23 @@ public record TableValues(Shard shard, int table) {
 
     /** Returns the files that a replica will list once its whole log is applied. */
     static List<ValueFile> loggedFilesIn(Shard shard) {
+        return loggedListingsIn(shard).stream()
+                .flatMap(listing -> listing.files.stream())
+                .toList();
+    }
+
+    static @Nullable Listing listingIn(Registers registers, int table) {
+        Registers.Register register = registers.get(PREFIX + table + "/files");
+        return register == null ? null : Records.decode(Listing.class, requireNonNull(register.value()));
+    }
+
+    static List<Listing> loggedListingsIn(Shard shard) {
         Map<String, Bytes> listings = new TreeMap<>();
         shard.loggedRegisters(PREFIX).stream()
                 .filter(register -> register.key().endsWith("/files"))
                 .forEach(register -> listings.put(register.key(), requireNonNull(register.value())));
         return listings.values().stream()
-                .flatMap(listing -> Records.decode(Listing.class, listing).files.stream())
+                .map(listing -> Records.decode(Listing.class, listing))
                 .toList();
     }
 
@@ -231,7 +242,7 @@ public record TableValues(Shard shard, int table) {
 
     @Nullable
     Listing listing() {
-        return read("files", Listing.class);
+        return listingIn(shard.registers(), table);
     }
 
     /** Returns the stamp of the entry that set the listing, or 0. */

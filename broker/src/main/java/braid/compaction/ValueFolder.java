@@ -150,7 +150,7 @@ final class ValueFolder {
 
         String unfinished = ValueFile.Name.UNFINISHED_PREFIX + "listing";
         CompletableFuture<Boolean> saved = worker().submit(() -> {
-            if (read(owner).equals(Optional.of(note))) {
+            if (noteOn(disk, owner).equals(Optional.of(note))) {
                 return true;
             }
             ByteWriter out = new ByteWriter();
@@ -171,10 +171,10 @@ final class ValueFolder {
     }
 
     CompletableFuture<Optional<Bytes>> readNote(Owner owner) {
-        return worker().submit(() -> read(owner));
+        return worker().submit(() -> noteOn(disk, owner));
     }
 
-    private Optional<Bytes> read(Owner owner) {
+    static Optional<Bytes> noteOn(Disk disk, Owner owner) {
         try (Disk.File file = disk.open(owner.noteName())) {
             byte[] all = new byte[(int) file.size()];
             file.read(0, all, 0, all.length);

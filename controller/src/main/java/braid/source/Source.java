@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Source(
         SourceSpec spec, long identity, Beginning beginning, Wish wish, int node, long revision, String tokenHash) {
-    static final Kind<Source> KIND = new Kind<>("source/", Source.class);
+    public static final Kind<Source> KIND = new Kind<>("source/", Source.class);
 
     /** No name of a user's token starts so. */
     private static final String TOKEN_PREFIX = "(source ";

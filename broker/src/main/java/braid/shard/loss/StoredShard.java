@@ -75,6 +75,9 @@ public final class StoredShard {
                 registers.apply(entry.stamp(), begin.puts());
             } else if (command instanceof Command.Block block) {
                 new Sequencer().apply(entry.stamp(), block, sessions, live::append);
+                if (block.marks() != null) {
+                    registers.apply(entry.stamp(), block.marks().puts());
+                }
             } else if (command instanceof Command.Append append) {
                 new Sequencer().apply(entry.stamp(), append.batches(), sessions, live::append);
             } else if (command instanceof Command.Update update && registers.refusalOf(update) == null) {
@@ -115,6 +118,20 @@ public final class StoredShard {
         return registers.under("");
     }
 
+    /** Returns the registers as the whole log leaves them. */
+    public Registers state() {
+        return registers;
+    }
+
+    public Disk disk() {
+        return history.disk();
+    }
+
+    /** Returns a stamp above which {@link #read} has all of a table's changes. */
+    public long trimmedThrough(int table) {
+        return history.manifest().trims().of(table);
+    }
+
     /** Returns the ids of the tables that have ever had a change here. */
     public List<Integer> tables() {
         return Arrays.stream(unsealed.activityAfter(Stamps.NONE).partitions())
@@ -130,7 +147,7 @@ public final class StoredShard {
 
     /** Returns whether a table is sure to have had a change up to a stamp. It reads only the later ones. */
     public boolean hasChangeThrough(int table, long stamp) throws IOException {
-        if (stamp == Stamps.NONE || stamp < history.manifest().trims().of(table)) {
+        if (stamp == Stamps.NONE || stamp < trimmedThrough(table)) {
             return false;
         }
         Set<Long> begunLater = new HashSet<>();

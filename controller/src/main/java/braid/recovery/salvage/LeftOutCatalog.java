@@ -2,6 +2,8 @@ package braid.recovery.salvage;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.RetentionRules;
+import braid.source.Source;
 import braid.catalog.Catalog;
 import braid.catalog.Fact;
 import braid.catalog.Kind;
@@ -9,9 +11,7 @@ import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
 import braid.model.Feed;
 import braid.model.Stamps;
-import braid.model.Table;
 import braid.model.Token;
-import braid.model.Words;
 import braid.recovery.Succession;
 import braid.shard.Registers.Register;
 import braid.wire.Records;
@@ -37,13 +37,13 @@ final class LeftOutCatalog {
         shared = Math.max(safePoint(), versionRecoveredFrom());
     }
 
-    /** Returns a line for each table, feed, token, revocation and setting that the present catalog lacks. */
+    /** Returns a line for each command that the present catalog lacks. */
     List<String> onlyHere() {
         Set<Long> kept = feedsIn(present, Stamps.NONE).map(Feed::identity).collect(Collectors.toSet());
         Stream<String> feeds = Stream.concat(
                         tables().stream(), feedsIn(own, shared).filter(feed -> !feed.isTable()))
                 .filter(feed -> !kept.contains(feed.identity()))
-                .map(LeftOutCatalog::describe);
+                .map(CatalogLines::making);
         Stream<String> tokens = all(own, Schema.TOKEN, shared)
                 .filter(token -> !token.revoked() && !present.containsKey(Schema.TOKEN.key(token.hash())))
                 .map(token -> "token " + token.name());
@@ -54,38 +54,69 @@ final class LeftOutCatalog {
                         first, all(present, Schema.TOKEN, Stamps.NONE).filter(token -> !token.revoked()))
                 .filter(this::wasRevokedHere)
                 .map(token -> "revocation of token " + token.name());
-        List<String> inForce = settingsIn(present, Stamps.NONE).toList();
-        Stream<String> settings =
-                settingsIn(own, shared).filter(line -> !inForce.contains(line)).map(line -> "setting " + line);
-        return Stream.of(feeds, tokens, revocations, settings)
+        return Stream.of(feeds, drops(), tokens, revocations, otherCommands())
                 .flatMap(lines -> lines)
+                .distinct()
                 .toList();
+    }
+
+    /** Only what was made before the histories parted is the same in both, whatever its name and its id. */
+    private Stream<String> drops() {
+        Stream<String> feeds = all(present, Schema.FEED, Stamps.NONE)
+                .filter(made -> made.ticket() < shared && isGoneHere(Schema.FEED.key(made.feed().id())))
+                .map(made -> CatalogLines.dropOf(made.feed()));
+        Stream<String> sources = all(present, Source.KIND, Stamps.NONE)
+                .filter(added -> added.identity() < shared && isGoneHere(Source.KIND.key(added.name())))
+                .map(CatalogLines::dropOf);
+        return Stream.concat(feeds, sources);
+    }
+
+    private Stream<String> otherCommands() {
+        CatalogLines ownLines = new CatalogLines(tables());
+        CatalogLines presentLines = new CatalogLines(
+                feedsIn(present, Stamps.NONE).filter(Feed::isTable).toList());
+        Set<String> inForce = present.values().stream()
+                .filter(fact -> !fact.isRemoved())
+                .flatMap(presentLines::of)
+                .collect(Collectors.toSet());
+        Stream<String> made = own.values().stream()
+                .filter(fact -> fact.stamp() > shared && !fact.isRemoved())
+                .flatMap(ownLines::of)
+                .filter(line -> !inForce.contains(line));
+        Stream<String> reset = tables().stream()
+                .filter(table -> wasResetHere(table, RetentionRules.OF_TABLE.key(table.id())))
+                .map(table -> "the cluster's retention for table " + table.name());
+        return Stream.concat(made, reset);
+    }
+
+    private boolean wasResetHere(Feed table, String key) {
+        Fact rule = present.get(key);
+        Fact definition = present.get(Schema.FEED.key(table.id()));
+        return rule != null
+                && !rule.isRemoved()
+                && isFromBeforeTheRecovery(key)
+                && isGoneHere(key)
+                && definition != null
+                && !definition.isRemoved()
+                && Records.decode(Schema.Definition.class, definition.value()).feed().identity() == table.identity();
+    }
+
+    /** Returns whether the replica has removed a record since the histories parted. After some minutes only a purge shows that. */
+    private boolean isGoneHere(String key) {
+        Fact here = own.get(key);
+        return here == null
+                ? all(own, Schema.PURGED, shared).findAny().isPresent()
+                : here.isRemoved() && here.stamp() > shared;
+    }
+
+    private boolean isFromBeforeTheRecovery(String key) {
+        return requireNonNull(present.get(key)).stamp()
+                <= requireNonNull(present.get(Schema.CHARTER.key(""))).stamp();
     }
 
     /** Returns the replica's tables. */
     List<Feed> tables() {
         return feedsIn(own, Stamps.NONE).filter(Feed::isTable).toList();
-    }
-
-    private static String describe(Feed feed) {
-        String streams = Words.count(feed.homes().size(), "stream");
-        if (feed.isTable()) {
-            Table table = feed.tables().get(0);
-            String byPrefix = table.delimiter().isEmpty() ? "" : " by prefix:" + table.delimiter();
-            return "table %s (#%d): %s%s, %s"
-                    .formatted(
-                            table.name(),
-                            table.id(),
-                            Words.count(table.partitions(), "partition"),
-                            table.pinned() ? " by producer" : byPrefix,
-                            streams);
-        }
-        return "feed %s: tables %s%s, %s"
-                .formatted(
-                        feed.name(),
-                        feed.tables().stream().map(Table::name).toList(),
-                        feed.prefixes().isEmpty() ? "" : ", prefixes " + feed.prefixes(),
-                        streams);
     }
 
     /** A revoked token's record is removed after some minutes, and then purged. A purge then stands for the revocation. */
@@ -95,9 +126,7 @@ final class LeftOutCatalog {
         if (here != null) {
             return here.isRemoved() || Records.decode(Token.class, here.value()).revoked();
         }
-        return all(own, Schema.PURGED, shared).findAny().isPresent()
-                && requireNonNull(present.get(key)).stamp()
-                        <= requireNonNull(present.get(Schema.CHARTER.key(""))).stamp();
+        return isGoneHere(key) && isFromBeforeTheRecovery(key);
     }
 
     /** Returns the safe point of the recovery that left the replica out, which is the lowest of those that it has no record of. */
@@ -131,10 +160,6 @@ final class LeftOutCatalog {
 
     private static Stream<Feed> feedsIn(Map<String, Fact> facts, long after) {
         return all(facts, Schema.FEED, after).map(Schema.Definition::feed);
-    }
-
-    private static Stream<String> settingsIn(Map<String, Fact> facts, long after) {
-        return all(facts, Schema.SETTINGS, after).flatMap(adopted -> adopted.settings().lines().stream());
     }
 
     /** Decodes the records of a kind that were set after a stamp. */

@@ -47,9 +47,9 @@ record LogComparer(Shards shards, Peers peers) {
         });
     }
 
-    /** Returns whether a replica has any change that is not trimmed. */
+    /** Returns whether a replica has any change or latest value. */
     boolean hasChanges(ReplicaStatus leftOut) {
-        return lastChangeIn(leftOut) > shardOf(leftOut).logs().history().trimmedThrough();
+        return ShardHoldings.areAnyIn(shardOf(leftOut));
     }
 
     private long lastChangeIn(ReplicaStatus leftOut) {

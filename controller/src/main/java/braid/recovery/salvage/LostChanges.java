@@ -1,5 +1,6 @@
 package braid.recovery.salvage;
 
+import braid.wire.Since;
 import braid.model.ChangeFormat;
 import braid.model.Piece;
 import braid.model.Position;
@@ -24,7 +25,7 @@ public interface LostChanges {
      *
      * @param lastTerm with {@code lastIndex}, where the replica's log ended. Of two logs of one era, the one that ends later is the better.
      * @param lastRecovery the checksum of the last recovery or restore that the node had heard of, or 0
-     * @param records for the catalog, a line for each table, feed, token, revocation and setting that the cluster lacks
+     * @param records for the catalog, a line for each command that the cluster lacks. For a shard, what its changes may lack
      */
     record Contents(
             int shard, long lastTerm, long lastIndex, int lastRecovery, List<TablePart> tables, List<String> records) {
@@ -34,18 +35,26 @@ public interface LostChanges {
         }
     }
 
-    /** A table's changes after a stamp, through which the cluster is proven to have them. */
-    record TablePart(int id, String name, long keptThrough) {}
+    /**
+     * A table's changes after a stamp, through which the cluster is proven to have them.
+     *
+     * @param resentThrough up to this stamp they may be a named writer's, which sends lost changes again by itself
+     */
+    record TablePart(int id, String name, long keptThrough, @Since(9) long resentThrough) {}
 
     /** A piece and the random id of the term that saved it, which tells it from another history's in the same place. */
     record TermPiece(int termId, Piece piece) {}
 
     /** One change. */
-    record Change(TablePart table, int termId, Position position, ChangeFormat content) {}
+    record Change(TablePart table, int termId, Position position, ChangeFormat content) {
+        public boolean mayBeResent() {
+            return position.stamp() <= table.resentThrough;
+        }
+    }
 
     Contents contents();
 
-    /** Hands over the wanted tables' pieces, and each table's in the order in which they were saved. */
+    /** Hands over the wanted tables' pieces, and each key's in the order in which they were saved. */
     void readPieces(Predicate<TablePart> wanted, BiConsumer<TablePart, TermPiece> use) throws IOException;
 
     /** Does the same change by change. */

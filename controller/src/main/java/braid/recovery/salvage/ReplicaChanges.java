@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The changes that a replica itself has. */
-public record ReplicaChanges(StoredShard replica, Contents contents) implements LostChanges {
+public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Contents contents) implements LostChanges {
     /** Returns all that the replicas in a stopped node's folder have, since nothing there shows what the cluster has now. Blocks. */
     public static List<LostChanges> allOn(Disk disk) throws IOException {
         List<Fact> copy = CatalogCopy.factsOn(disk);
@@ -46,9 +46,11 @@ public record ReplicaChanges(StoredShard replica, Contents contents) implements 
                 replicas.stream()
                         .filter(present::isLeftOut)
                         .collect(Collectors.toMap(replica -> replica, replica -> Stamps.NONE)));
-        replicas.stream()
-                .filter(replica -> replica.log().shard() != Catalog.SHARD)
-                .forEach(replica -> all.add(ofShard(replica, names)));
+        for (StoredShard replica : replicas) {
+            if (replica.log().shard() != Catalog.SHARD) {
+                all.add(ofShard(replica, names));
+            }
+        }
         return all;
     }
 
@@ -62,26 +64,27 @@ public record ReplicaChanges(StoredShard replica, Contents contents) implements 
         }
     }
 
-    static ReplicaChanges ofShard(StoredShard replica, TableNames names) {
-        return of(replica, names, names.partsOf(replica), List.of());
+    static ReplicaChanges ofShard(StoredShard replica, TableNames names) throws IOException {
+        ShardHoldings holdings = new ShardHoldings(replica);
+        List<TablePart> tables = names.partsOf(replica);
+        List<String> caveats = tables.stream().flatMap(holdings::caveatsOf).toList();
+        return new ReplicaChanges(replica, holdings, contentsOf(replica, names, tables, caveats));
     }
 
-    static ReplicaChanges ofCatalog(StoredShard replica, TableNames names, List<String> records) {
-        return of(replica, names, List.of(), records);
+    static ReplicaChanges ofCatalog(StoredShard replica, TableNames names, List<String> records) throws IOException {
+        return new ReplicaChanges(replica, new ShardHoldings(replica), contentsOf(replica, names, List.of(), records));
     }
 
-    private static ReplicaChanges of(
+    private static Contents contentsOf(
             StoredShard replica, TableNames names, List<TablePart> tables, List<String> records) {
         LogPosition end = replica.log().end();
-        return new ReplicaChanges(
-                replica,
-                new Contents(replica.log().shard(), end.term(), end.index(), names.lastRecovery(), tables, records));
+        return new Contents(replica.log().shard(), end.term(), end.index(), names.lastRecovery(), tables, records);
     }
 
     @Override
     public void readPieces(Predicate<TablePart> wanted, BiConsumer<TablePart, TermPiece> use) throws IOException {
         for (TablePart table : contents.tables().stream().filter(wanted).toList()) {
-            replica.read(
+            holdings.read(
                     table.id(),
                     table.keptThrough(),
                     piece -> use.accept(table, new TermPiece(replica.termIdAt(piece.stamp()), piece)));

@@ -1,5 +1,9 @@
 package braid.recovery.salvage;
 
+import braid.shard.session.WriterMarks;
+import braid.shard.Registers.Register;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.source.Source;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema;
@@ -25,6 +29,7 @@ final class TableNames {
     private final Map<Integer, Feed> presentTables = new HashMap<>();
     private final Map<Integer, Feed> ownTables = new HashMap<>();
     private final Map<StoredShard, Long> leftOut;
+    private final List<SourceSpec> sources;
     private final boolean catalogWasRecovered;
     private final boolean mayHaveLostTables;
     private final int lastSharedTable;
@@ -42,6 +47,9 @@ final class TableNames {
         LeftOutCatalog.all(facts, Schema.FEED, Stamps.NONE)
                 .forEach(each -> presentTables.put(each.feed().id(), each.feed()));
         own.forEach(table -> ownTables.put(table.id(), table));
+        sources = LeftOutCatalog.all(facts, Source.KIND, Stamps.NONE)
+                .map(Source::spec)
+                .toList();
         catalogWasRecovered = Edition.of(copy).epoch() != 0;
         mayHaveLostTables = catalogWasRecovered || Edition.of(copy).branch() != 0;
         lastSharedTable = catalogWasRecovered ? findLastSharedTable() : Integer.MAX_VALUE;
@@ -75,15 +83,35 @@ final class TableNames {
         Feed present = presentTables.get(id);
         Feed own = ownTables.get(id);
         if (present != null && means(replica, present)) {
-            return new TablePart(id, present.name(), keptThrough);
+            return part(replica, id, present.name(), keptThrough);
         }
         if (own != null) {
-            return new TablePart(id, own.name(), Stamps.NONE);
+            return part(replica, id, own.name(), Stamps.NONE);
         }
         // An id that occurs where the logs agree is never used again. Without a recovery, an unknown id is only newer
         // than the copy.
-        return new TablePart(
-                id, LostChanges.UNNAMED + id, present != null || !mayHaveLostTables ? keptThrough : Stamps.NONE);
+        return part(
+                replica,
+                id,
+                LostChanges.UNNAMED + id,
+                present != null || !mayHaveLostTables ? keptThrough : Stamps.NONE);
+    }
+
+    private TablePart part(StoredShard replica, int id, String name, long keptThrough) {
+        long resentThrough = replica.state().under(WriterMarks.MARKS).stream()
+                .filter(mark -> mark.stamp() > keptThrough && mayConcern(mark, name))
+                .mapToLong(Register::stamp)
+                .reduce(Stamps.NONE, Math::max);
+        return new TablePart(id, name, keptThrough, resentThrough);
+    }
+
+    /** A named writer's mark does not say which tables it has written. Only those of a source are known, by their names. */
+    private boolean mayConcern(Register mark, String table) {
+        return table.startsWith(LostChanges.UNNAMED)
+                || sources.stream()
+                        .filter(source ->
+                                mark.key().startsWith(WriterMarks.MARKS + source.tableNamed(source.name()) + "/"))
+                        .allMatch(source -> table.startsWith(source.tableNamed("")));
     }
 
     private boolean means(StoredShard replica, Feed present) {

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
  * @param lastRecovery the checksum of the last recovery that its node had heard of. A later one may keep less.
  * @param era in which its replica's log ended
  * @param table the id of its table
+ * @param mayBeResent whether it may be a named writer's, which sends lost changes again by itself
  */
 public record Salvaged(
         int shard,
@@ -26,7 +27,10 @@ public record Salvaged(
         long keptThrough,
         int lastRecovery,
         long era,
-        int table) {
+        int table,
+        boolean mayBeResent) {
+    private static final String RESENT = "/resent";
+
     static final String FIELD = "salvaged";
 
     /** The header that has the {@link #id} once the change is saved again. */
@@ -39,6 +43,19 @@ public record Salvaged(
 
     /** Where a change first was, and in which era that log ended. */
     public record Origin(int shard, Place place, long era) {}
+
+    public Salvaged(
+            int shard,
+            int termId,
+            long stamp,
+            int partition,
+            long sequence,
+            long keptThrough,
+            int lastRecovery,
+            long era,
+            int table) {
+        this(shard, termId, stamp, partition, sequence, keptThrough, lastRecovery, era, table, false);
+    }
 
     /** Returns where a change first was, if this is a header that says so. */
     public static Optional<Origin> originIn(Header header) {
@@ -59,7 +76,9 @@ public record Salvaged(
     }
 
     static Salvaged parse(String text) {
-        String[] parts = Arrays.copyOf(text.split("/", 9), 9);
+        boolean mayBeResent = text.endsWith(RESENT);
+        String[] parts = Arrays.copyOf(
+                text.substring(0, text.length() - (mayBeResent ? RESENT.length() : 0)).split("/", 9), 9);
         try {
             return new Salvaged(
                     Integer.parseInt(parts[0]),
@@ -70,7 +89,7 @@ public record Salvaged(
                     Long.parseLong(parts[6]),
                     Integer.parseInt(parts[7]),
                     Long.parseLong(parts[5]),
-                    Integer.parseInt(parts[8]));
+                    Integer.parseInt(parts[8]), mayBeResent);
         } catch (NumberFormatException other) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -86,6 +105,6 @@ public record Salvaged(
 
     @Override
     public String toString() {
-        return id() + "/" + keptThrough + "/" + lastRecovery + "/" + table;
+        return id() + "/" + keptThrough + "/" + lastRecovery + "/" + table + (mayBeResent ? RESENT : "");
     }
 }

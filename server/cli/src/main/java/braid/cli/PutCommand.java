@@ -61,7 +61,7 @@ final class PutCommand extends WriteCommand {
             names = "--doubtful",
             paramLabel = "skip|save",
             description =
-                    "The same for keys whose change in the table may be older or newer, such as one from another salvage.")
+                    "The same for keys whose change in the table may be older or newer, such as one from another salvage, and for lines that a named writer may send again.")
     SalvageFilter.@Nullable Choice doubtful;
 
     @Override

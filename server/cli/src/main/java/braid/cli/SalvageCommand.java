@@ -46,7 +46,7 @@ final class SalvageCommand extends BraidCommand {
     private record Counted(
             @Nullable String file, int shard, long era, long lastTerm, long lastIndex, Map<String, Long> tables) {}
 
-    private record Summary(List<Counted> changes, List<String> catalog) {}
+    private record Summary(List<Counted> changes, List<String> catalog, List<String> caveats) {}
 
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "Lost files, or a node's data folder.")
     List<Path> paths = new ArrayList<>();
@@ -154,7 +154,7 @@ final class SalvageCommand extends BraidCommand {
     }
 
     private void summarize(List<LostChanges> sources) throws IOException {
-        Summary summary = new Summary(new ArrayList<>(), new ArrayList<>());
+        Summary summary = new Summary(new ArrayList<>(), new ArrayList<>(), caveatsOf(sources));
         List<List<Object>> rows = new ArrayList<>();
         for (LostChanges source : sources) {
             Contents of = source.contents();
@@ -166,7 +166,7 @@ final class SalvageCommand extends BraidCommand {
             }
             counts.forEach((name, count) -> rows.add(
                     List.of(of.shard(), era, of.lastTerm(), of.lastIndex(), name, count, file == null ? "-" : file)));
-            summary.catalog.addAll(of.records());
+            summary.catalog.addAll(of.shard() < 0 ? of.records() : List.of());
         }
         List<String> parts = new ArrayList<>();
         if (!rows.isEmpty()) {
@@ -175,6 +175,9 @@ final class SalvageCommand extends BraidCommand {
                     + "Take a shard from one node for each era: that with the highest last term, and then index.");
             parts.add(
                     Output.table(List.of("SHARD", "ERA", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES", "FILE"), rows));
+        }
+        if (!summary.caveats.isEmpty()) {
+            parts.add(String.join("\n", summary.caveats));
         }
         if (!summary.catalog.isEmpty()) {
             parts.add("The cluster's catalog lacks these. Repeat the commands that made them.\n  "
@@ -185,6 +188,15 @@ final class SalvageCommand extends BraidCommand {
                     "The cluster's own shards may have changes of a lost table too. 'braid cluster status' then names its #id.");
         }
         output().print(summary, parts.isEmpty() ? "What was read has no changes." : String.join("\n\n", parts));
+    }
+
+    private static List<String> caveatsOf(List<LostChanges> sources) {
+        return sources.stream()
+                .map(LostChanges::contents)
+                .filter(of -> of.shard() >= 0)
+                .flatMap(of -> of.records().stream())
+                .distinct()
+                .toList();
     }
 
     private void export(List<LostChanges> sources, String name) throws IOException {
@@ -200,6 +212,9 @@ final class SalvageCommand extends BraidCommand {
             source.read(part -> part.name().equals(name), change -> print(writer, source.contents(), change));
         }
         writer.generator().flush();
+        caveatsOf(sources).stream()
+                .filter(caveat -> caveat.contains("able " + name + " "))
+                .forEach(terminal().err()::println);
         if (out.checkError()) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE,
@@ -233,7 +248,7 @@ final class SalvageCommand extends BraidCommand {
                 change.table().keptThrough(),
                 of.lastRecovery(),
                 of.era(),
-                change.table().id());
+                change.table().id(), change.mayBeResent());
         try {
             writer.writeExactly(
                     name.startsWith(LostChanges.UNNAMED) ? null : name,

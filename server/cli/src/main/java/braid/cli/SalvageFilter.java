@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.cli.SalvagedKey.Bounds;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
@@ -63,7 +64,7 @@ final class SalvageFilter {
     private record Log(int shard, long era, long keptThrough, int lastRecovery) {}
 
     private record Line(
-            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key) {}
+            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key, boolean mayBeResent) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -140,7 +141,7 @@ final class SalvageFilter {
         SalvagedKey key = change.hasKey()
                 ? keys.computeIfAbsent(new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey())
                 : null;
-        lines.add(new Line(log, salvaged.stamp(), fate, key));
+        lines.add(new Line(log, salvaged.stamp(), fate, key, salvaged.mayBeResent()));
     }
 
     /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
@@ -148,6 +149,7 @@ final class SalvageFilter {
         if (lines.isEmpty()) {
             return;
         }
+        requireNoSource();
         awaitLateWrites();
         try {
             read(Start.afterStamp(lines.stream()
@@ -177,6 +179,36 @@ final class SalvageFilter {
                 hasExpired
                         ? "Retention has removed changes of the table, and it is not known whether the table has had the lines of %s, or newer changes."
                         : "The table has changes from before the recovery, or from another salvage, that may be older or newer than the lines of %s.");
+        requireChoice(
+                Obstacle.RESENT,
+                doubtful,
+                "--doubtful",
+                "A named writer may have written the lines of %s, and then sends them again by itself.");
+    }
+
+    /** A repair cannot delete a row that the table lacks, so a line that is saved after it could stay for good. */
+    private void requireNoSource() {
+        List<SourceStatus> sources;
+        try {
+            sources = client.await(client.admin().sources().list());
+        } catch (BraidException refusal) {
+            if (refusal.code() == ErrorCode.FORBIDDEN) {
+                return; // The lines themselves say that a named writer may send them again.
+            }
+            throw refusal;
+        }
+        for (SourceStatus source : sources) {
+            String name = source.spec().name();
+            if (feed.name().startsWith(source.spec().tableNamed(""))
+                    && client.await(client.admin().sources().show(name)).progress().tables().stream()
+                            .anyMatch(table -> table.into().equals(feed.name()))) {
+                throw new BraidException(
+                        ErrorCode.CONFLICT,
+                        ("Source '%s' writes this table, and a salvage could bring back rows that its database has deleted. Nothing was"
+                                        + " saved. Run 'braid source repair %1$s', or if the database is gone, drop the source first.")
+                                .formatted(name));
+            }
+        }
     }
 
     /** Takes each change again, in order. */
@@ -195,7 +227,7 @@ final class SalvageFilter {
         }
         boolean isWanted = switch (obstacleTo(line)) {
             case NONE -> true;
-            case DOUBTFUL -> doubtful == Choice.SAVE;
+            case RESENT, DOUBTFUL -> doubtful == Choice.SAVE;
             case NEWER -> outdated == Choice.SAVE;
         };
         skipped += isWanted ? 0 : 1;
@@ -303,9 +335,10 @@ final class SalvageFilter {
         Line line = lines.get(number);
         boolean hasGap = hasExpired && !firstShared.containsKey(line.log());
         SalvagedKey key = line.key();
-        return key != null
+        Obstacle inTable = key != null
                 ? key.obstacleTo(number, boundsOf(line), hasGap)
                 : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
+        return inTable == Obstacle.NONE && line.mayBeResent() ? Obstacle.RESENT : inTable;
     }
 
     private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {

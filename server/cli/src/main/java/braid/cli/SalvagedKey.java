@@ -12,6 +12,9 @@ final class SalvagedKey {
     enum Obstacle {
         NONE,
 
+        /** Nothing yet, but the line may be a named writer's, which sends it again. */
+        RESENT,
+
         /** A change that may be older or newer than the line. */
         DOUBTFUL,
 

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.recovery.salvage.CatalogLines;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -130,6 +131,17 @@ final class ArchitectureTest {
                 .isSubsetOf(Stream.of(compareClocks, timeTheirWork, onlyShowIt, seedACounter, others)
                         .flatMap(List::stream)
                         .toList());
+    }
+
+    @Test
+    void salvageDescribesEveryKindOfTheCatalogOrExemptsIt() {
+        Pattern declared = Pattern.compile("(?m)^[^*\\n]*new Kind<>\\(\\s*\"([^\"]+)\"");
+        assertThat(PACKAGES.values().stream()
+                        .flatMap(folder -> sourcesIn(folder).stream())
+                        .flatMap(source -> declared.matcher(read(source)).results())
+                        .map(found -> found.group(1)))
+                .contains("feed/", "source/", "suspension/")
+                .allMatch(CatalogLines::know, "is listed in CatalogLines");
     }
 
     /** A format without a space makes a key or a name, and no sentence. Other locales have other digits. */

@@ -83,6 +83,18 @@ class TrimmedSalvageTest {
         assertThat(table()).isEmpty();
     }
 
+    @Test
+    void aLineThatANamedWriterMaySendAgainIsNotSavedUnasked() throws Exception {
+        writeToBoth("stock", "new");
+        lines.add("{\"key\": \"lost\", \"value\": \"resent\", \"salvaged\": \"%s\"}"
+                .formatted(new Salvaged(0, 7, lastStamp + 1, 0, 4, Stamps.NONE, 0, 0, 1, true)));
+
+        shell.run("put", "orders", "--file", file()).failedWith(ErrorCode.CONFLICT, "named writer", "--doubtful");
+        shell.run("put", "orders", "--file", file(), "--doubtful", "skip").succeeded();
+
+        assertThat(table()).containsExactly("stock=new");
+    }
+
     private boolean hasExpired(long stamp) {
         try (BraidClient client = BraidClient.connect(cluster.servers());
                 Reader reader = client.reader(ReadOptions.feed("orders").from(Start.afterStamp(stamp - 1)))) {

@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import braid.model.TableRetention;
 import braid.catalog.Catalog;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -38,9 +39,11 @@ import java.util.stream.IntStream;
  *
  * <p>As they return, some lose power and some have full disks. Every acknowledged change that a node had must end up in its table, in
  * the cluster's shards as a change of a lost table, or in that node's own lost files. None may be both in its table and in such a file.
+ * In half of the runs that also holds for a table whose history is trimmed at once, so that only its latest values are left.
  */
 final class RivalHistories {
     private static final List<String> NAMES = List.of("orders", "payments", "letters");
+    private static final String KEPT = "ledger";
     private static final long TROUBLE_MICROS = 5_000_000;
 
     private final World world;
@@ -53,6 +56,8 @@ final class RivalHistories {
 
     /** What was on the disks of the nodes that were down, just before all nodes met. */
     private final Map<SimNode, Set<String>> heldBefore = new LinkedHashMap<>();
+
+    private final List<String> written = new ArrayList<>(NAMES);
 
     private int writes;
     private int cutsToCome;
@@ -78,6 +83,15 @@ final class RivalHistories {
     private void run() {
         log.accept("rival histories, in " + cluster.plan);
         awaitHealth();
+        if (random.nextBoolean()) {
+            log.accept(KEPT + " keeps only its latest values");
+            written.add(KEPT);
+            world.await(connect(cluster.newHost("operator"))
+                    .admin()
+                    .keeping(TableRetention.of(Duration.ofMillis(500)))
+                    .keepingLatest()
+                    .createTable(KEPT, 12));
+        }
         work();
         List<SimNode> nodes = shuffledNodes();
         List<SimNode> survivors = nodes.subList(0, random.nextInt(1, nodes.size() - 1));
@@ -173,12 +187,15 @@ final class RivalHistories {
         CompletableFuture<?> made = client.admin().createTable(cluster.pick(NAMES), 12);
         world.tryRunUntil(made::isDone, 2_000_000);
         for (int left = random.nextInt(10, 200); left > 0; left--) {
-            String table = cluster.pick(NAMES);
+            String table = cluster.pick(written);
             String key = table + "/" + writes++;
             var unused = client.writer().put(table, key, "value").thenRun(() -> acknowledged.add(key));
             world.runFor(random.nextLong(20_000));
         }
         host.crash();
+        if (written.contains(KEPT)) {
+            world.runFor(random.nextLong(TROUBLE_MICROS));
+        }
     }
 
     private void verify() {
@@ -237,8 +254,13 @@ final class RivalHistories {
         BraidClient client = connect(cluster.newHost("reader"));
         Set<String> keys = new TreeSet<>();
         for (Feed table : world.await(client.admin().list())) {
-            try (Reader reader = world.await(client.openReader(
-                    ReadOptions.feed(table.name()).from(Start.earliest()).untilNow()))) {
+            if (table.name().equals(KEPT)) {
+                world.runFor(TROUBLE_MICROS); // A shard notes in its own time that it has lost values.
+                world.await(client.admin().declareComplete(KEPT));
+            }
+            Start start = table.name().equals(KEPT) ? Start.snapshot() : Start.earliest();
+            try (Reader reader = world.await(
+                    client.openReader(ReadOptions.feed(table.name()).from(start).untilNow()))) {
                 cluster.await(
                         "a reader to reach the end",
                         () -> {
