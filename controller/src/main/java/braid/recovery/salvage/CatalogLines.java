@@ -43,7 +43,8 @@ public final class CatalogLines {
                     given -> given.all().stream().map(each -> "topic setting " + each.name() + "=" + each.value())),
             ofTable(
                     DeletedRecords.KIND,
-                    deleted -> Stream.of("deletion of the records below offsets " + Arrays.toString(deleted.offsets()))),
+                    deleted ->
+                            Stream.of("deletion of the records below offsets " + Arrays.toString(deleted.offsets()))),
             ofTable(Erasure.UNFINISHED, CatalogLines::linesOf),
             ofTable(Erasure.FINISHED, CatalogLines::linesOf),
             of(Source.KIND, CatalogLines::linesOf),
@@ -154,8 +155,7 @@ public final class CatalogLines {
             String table = catalog.tableNames.get(Integer.valueOf(fact.key().split("/", -1)[1]));
             return table == null
                     ? Stream.empty()
-                    : lines.apply(Records.decode(kind.type(), fact.value()))
-                            .map(line -> line + " for table " + table);
+                    : lines.apply(Records.decode(kind.type(), fact.value())).map(line -> line + " for table " + table);
         });
     }
 
@@ -165,7 +165,8 @@ public final class CatalogLines {
 
     private static Stream<String> settingsOf(Feed feed) {
         Table first = feed.tables().get(0);
-        Partitioner partitioner = feed.keyRule() == null ? Partitioner.AUTO : feed.keyRule().declared();
+        Partitioner partitioner =
+                feed.keyRule() == null ? Partitioner.AUTO : feed.keyRule().declared();
         return Stream.of(
                         feed.isTable() && first.pinned() && first.partitions() > first.ranges()
                                 ? "growth to " + first.partitions() + " partitions"

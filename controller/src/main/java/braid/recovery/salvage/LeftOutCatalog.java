@@ -2,11 +2,10 @@ package braid.recovery.salvage;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.catalog.RetentionRules;
-import braid.source.Source;
 import braid.catalog.Catalog;
 import braid.catalog.Fact;
 import braid.catalog.Kind;
+import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
 import braid.model.Feed;
@@ -14,6 +13,7 @@ import braid.model.Stamps;
 import braid.model.Token;
 import braid.recovery.Succession;
 import braid.shard.Registers.Register;
+import braid.source.Source;
 import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,8 @@ final class LeftOutCatalog {
     /** Only what was made before the histories parted is the same in both, whatever its name and its id. */
     private Stream<String> drops() {
         Stream<String> feeds = all(present, Schema.FEED, Stamps.NONE)
-                .filter(made -> made.ticket() < shared && isGoneHere(Schema.FEED.key(made.feed().id())))
+                .filter(made -> made.ticket() < shared
+                        && isGoneHere(Schema.FEED.key(made.feed().id())))
                 .map(made -> CatalogLines.dropOf(made.feed()));
         Stream<String> sources = all(present, Source.KIND, Stamps.NONE)
                 .filter(added -> added.identity() < shared && isGoneHere(Source.KIND.key(added.name())))
@@ -98,7 +99,10 @@ final class LeftOutCatalog {
                 && isGoneHere(key)
                 && definition != null
                 && !definition.isRemoved()
-                && Records.decode(Schema.Definition.class, definition.value()).feed().identity() == table.identity();
+                && Records.decode(Schema.Definition.class, definition.value())
+                                .feed()
+                                .identity()
+                        == table.identity();
     }
 
     /** Returns whether the replica has removed a record since the histories parted. After some minutes only a purge shows that. */

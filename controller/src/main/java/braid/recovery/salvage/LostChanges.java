@@ -1,12 +1,12 @@
 package braid.recovery.salvage;
 
-import braid.wire.Since;
 import braid.model.ChangeFormat;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.raft.Eras;
 import braid.wire.ByteReader;
+import braid.wire.Since;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,8 @@ public interface LostChanges {
      *
      * @param resentThrough up to this stamp they may be a named writer's, which sends lost changes again by itself
      */
-    record TablePart(int id, String name, long keptThrough, @Since(9) long resentThrough) {}
+    record TablePart(
+            int id, String name, long keptThrough, @Since(9) long resentThrough) {}
 
     /** A piece and the random id of the term that saved it, which tells it from another history's in the same place. */
     record TermPiece(int termId, Piece piece) {}

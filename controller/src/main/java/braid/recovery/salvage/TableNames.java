@@ -1,17 +1,17 @@
 package braid.recovery.salvage;
 
-import braid.shard.session.WriterMarks;
-import braid.shard.Registers.Register;
-import braid.protocol.SourceProtocol.SourceSpec;
-import braid.source.Source;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema;
 import braid.model.Feed;
 import braid.model.Stamps;
+import braid.protocol.SourceProtocol.SourceSpec;
 import braid.recovery.Succession;
 import braid.recovery.salvage.LostChanges.TablePart;
+import braid.shard.Registers.Register;
 import braid.shard.loss.StoredShard;
+import braid.shard.session.WriterMarks;
+import braid.source.Source;
 import braid.wire.Records;
 import java.io.IOException;
 import java.util.Comparator;

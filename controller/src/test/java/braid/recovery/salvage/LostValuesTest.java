@@ -2,11 +2,10 @@ package braid.recovery.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
-import java.util.Map;
-import braid.client.NamedWriter;
 import braid.client.Admin;
 import braid.client.BraidClient;
+import braid.client.NamedWriter;
+import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.model.Feed;
 import braid.model.PartitionSet;
@@ -14,12 +13,13 @@ import braid.model.TableRetention;
 import braid.recovery.ReturningNodes;
 import braid.recovery.salvage.LostChanges.Change;
 import braid.shard.Shard;
-import braid.control.ForcedRecovery;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -124,7 +124,9 @@ class LostValuesTest {
         Map<String, Boolean> resent = new HashMap<>();
         for (String name : ReturningNodes.filesOn(cluster, 1)) {
             LostFile.open(cluster.host(1).disk(), name)
-                    .read(any -> true, change -> resent.put(change.content().key().text(), change.mayBeResent()));
+                    .read(
+                            any -> true,
+                            change -> resent.put(change.content().key().text(), change.mayBeResent()));
         }
         assertThat(resent).isEqualTo(Map.of("named", true, "plain", false));
     }
@@ -136,7 +138,8 @@ class LostValuesTest {
         }
         return changes.stream()
                 .map(Change::content)
-                .map(each -> each.key().text() + "=" + (each.value() == null ? null : each.value().text()))
+                .map(each -> each.key().text() + "="
+                        + (each.value() == null ? null : each.value().text()))
                 .toList();
     }
 

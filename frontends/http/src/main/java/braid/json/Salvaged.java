@@ -78,7 +78,9 @@ public record Salvaged(
     static Salvaged parse(String text) {
         boolean mayBeResent = text.endsWith(RESENT);
         String[] parts = Arrays.copyOf(
-                text.substring(0, text.length() - (mayBeResent ? RESENT.length() : 0)).split("/", 9), 9);
+                text.substring(0, text.length() - (mayBeResent ? RESENT.length() : 0))
+                        .split("/", 9),
+                9);
         try {
             return new Salvaged(
                     Integer.parseInt(parts[0]),
@@ -89,7 +91,8 @@ public record Salvaged(
                     Long.parseLong(parts[6]),
                     Integer.parseInt(parts[7]),
                     Long.parseLong(parts[5]),
-                    Integer.parseInt(parts[8]), mayBeResent);
+                    Integer.parseInt(parts[8]),
+                    mayBeResent);
         } catch (NumberFormatException other) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,

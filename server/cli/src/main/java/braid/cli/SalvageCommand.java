@@ -248,7 +248,8 @@ final class SalvageCommand extends BraidCommand {
                 change.table().keptThrough(),
                 of.lastRecovery(),
                 of.era(),
-                change.table().id(), change.mayBeResent());
+                change.table().id(),
+                change.mayBeResent());
         try {
             writer.writeExactly(
                     name.startsWith(LostChanges.UNNAMED) ? null : name,

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import braid.protocol.SourceProtocol.SourceStatus;
 import braid.cli.SalvagedKey.Bounds;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
@@ -23,6 +22,7 @@ import braid.model.Words;
 import braid.protocol.Deadlines;
 import braid.protocol.ReadProtocol.FindRecovered;
 import braid.protocol.ReadProtocol.Recovered;
+import braid.protocol.SourceProtocol.SourceStatus;
 import braid.wire.Bytes;
 import java.io.InterruptedIOException;
 import java.io.PrintStream;

@@ -2,7 +2,6 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import braid.model.TableRetention;
 import braid.catalog.Catalog;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -11,6 +10,7 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.Feed;
+import braid.model.TableRetention;
 import braid.placement.Assessment;
 import braid.recovery.salvage.LostChanges;
 import braid.simulation.SimCluster.Plan;
