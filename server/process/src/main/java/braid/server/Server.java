@@ -173,7 +173,8 @@ public final class Server implements AutoCloseable {
     private void runSources(Node node) {
         ServiceLoader.load(ConnectorProvider.class, Server.class.getClassLoader())
                 .findFirst()
-                .map(provider -> provider.open(new ConnectorProvider.Context(config.id(), sourceClients::open, node::clusterVersion, host)))
+                .map(provider -> provider.open(
+                        new ConnectorProvider.Context(config.id(), sourceClients::open, node::clusterVersion, host)))
                 .ifPresent(connector -> host.loop().execute(() -> node.sources().runWith(connector)));
     }
 

@@ -1,9 +1,9 @@
 package braid.connector;
 
 import braid.postgres.Position;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.ByteReader;
 import java.util.Arrays;
 
 /**

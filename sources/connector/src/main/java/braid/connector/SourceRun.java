@@ -43,10 +43,7 @@ final class SourceRun implements Connector.Run {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
     private SourceRun(
-            Source source,
-            boolean afterLoss,
-            Function<String, CompletableFuture<?>> claim,
-            SharedBySources shared) {
+            Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim, SharedBySources shared) {
         this.source = source;
         this.spec = source.spec();
         this.afterLoss = afterLoss;
@@ -56,10 +53,7 @@ final class SourceRun implements Connector.Run {
     }
 
     static SourceRun start(
-            Source source,
-            boolean afterLoss,
-            Function<String, CompletableFuture<?>> claim,
-            SharedBySources shared) {
+            Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim, SharedBySources shared) {
         SourceRun run = new SourceRun(source, afterLoss, claim, shared);
         Thread worker = PostgresConnector.startThread("source-" + source.name(), run::work);
         Thread watcher = PostgresConnector.startThread("source-" + source.name() + "-slot", run.status::watchSlot);

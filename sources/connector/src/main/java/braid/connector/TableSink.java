@@ -40,7 +40,12 @@ final class TableSink implements ChangeSink {
     private Optional<Checkpoint> latest;
     private boolean hasBegun;
 
-    TableSink(BraidClient client, NamedWriter writer, Source source, SharedBySources shared, Consumer<Checkpoint> onSaved) {
+    TableSink(
+            BraidClient client,
+            NamedWriter writer,
+            Source source,
+            SharedBySources shared,
+            Consumer<Checkpoint> onSaved) {
         this.client = client;
         this.writer = writer;
         this.source = source;

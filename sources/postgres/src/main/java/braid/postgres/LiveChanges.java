@@ -46,7 +46,8 @@ record LiveChanges(Output output, ChangeJson json, CapturedTables tables, Copier
 
     void onTruncate(PgOutput.Truncate truncate) throws SQLException, InterruptedException {
         output.onRecord(truncate.lsn());
-        // Every sender lists the same tables, since none can enter or leave the publication while it is being truncated.
+        // Every sender lists the same tables, since none can enter or leave the publication while it is being
+        // truncated.
         for (PgOutput.Relation relation : truncate.relations()) {
             Place place = output.nextPlace();
             if (output.isLeftToCopy(relation, truncate.lsn())) {

@@ -67,7 +67,8 @@ final class Output {
     /** Must be called at the marker at which the tables' copies begin. */
     void onPublished(Collection<Table> tables) {
         Map<Long, Long> more = new HashMap<>(numbering.heardFrom());
-        tables.forEach(table -> more.put(table.oid(), requireNonNull(transaction).commitLsn()));
+        tables.forEach(
+                table -> more.put(table.oid(), requireNonNull(transaction).commitLsn()));
         numbering = new Numbering(numbering.byRecord(), Map.copyOf(more));
     }
 

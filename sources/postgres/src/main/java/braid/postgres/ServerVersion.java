@@ -27,7 +27,8 @@ record ServerVersion(int major, int minor) {
         int oldest = OLDEST_MINORS.getOrDefault(major, 0);
         return minor >= oldest
                 ? Optional.empty()
-                : Optional.of("The server is PostgreSQL %d.%d, whose logical decoding can leave changes out. Update it to %d.%d or later."
-                        .formatted(major, minor, major, oldest));
+                : Optional.of(
+                        "The server is PostgreSQL %d.%d, whose logical decoding can leave changes out. Update it to %d.%d or later."
+                                .formatted(major, minor, major, oldest));
     }
 }

@@ -3,10 +3,10 @@ package braid.postgres;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongConsumer;
-import java.util.Map;
 
 /** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
 final class Session {
@@ -100,7 +100,9 @@ final class Session {
             if (atMarker) {
                 atMarker = false;
                 onMarker(commit);
-            } else if (continuity.isProved() && output.hasPassedAny() && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
+            } else if (continuity.isProved()
+                    && output.hasPassedAny()
+                    && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
                 checkpoint(commit);
             }
         } else if (message instanceof PgOutput.Truncate truncate) {
@@ -149,7 +151,8 @@ final class Session {
         return tables.captured().values().stream()
                 .filter(table -> {
                     Table earlier = before.get(table.id());
-                    return (earlier == null || earlier.membership() != table.membership()) && copier.isCopying(table.id());
+                    return (earlier == null || earlier.membership() != table.membership())
+                            && copier.isCopying(table.id());
                 })
                 .toList();
     }

@@ -73,7 +73,8 @@ final class SlotStream {
             }
             return Optional.empty();
         }
-        Optional<PgOutput.Message> message = parser.parse(bytes, stream.getLastReceiveLSN().asLong());
+        Optional<PgOutput.Message> message =
+                parser.parse(bytes, stream.getLastReceiveLSN().asLong());
         if (reachedStart) {
             return message;
         }

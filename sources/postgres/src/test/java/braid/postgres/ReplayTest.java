@@ -30,7 +30,8 @@ final class ReplayTest extends SourceFixture {
             sql("insert into audit values (0)"); // This sender now takes the table as published.
             hearAll();
             awaitConfirmed();
-            statement.execute("delete from audit where id between 1 and 100; insert into orders select generate_series(1, 3000)");
+            statement.execute(
+                    "delete from audit where id between 1 and 100; insert into orders select generate_series(1, 3000)");
             stopAtOrder(1000);
             statement.execute("commit");
         }
