@@ -25,13 +25,13 @@ final class Positions {
 
     Bytes of(Position position) {
         reached = position;
-        return encode(position).view();
+        return encodeWithTime(position).view();
     }
 
     /** Returns a position above all so far, and below any later one of the capture's. */
     Bytes nextAfter(Position passed) {
         reached = passed.compareTo(reached) > 0 ? passed : reached;
-        ByteWriter out = encode(reached);
+        ByteWriter out = encodeWithTime(reached);
         out.writeFixed(epoch, Long.BYTES);
         out.writeFixed(++count, INDEX_BYTES);
         return out.view();
@@ -51,14 +51,20 @@ final class Positions {
         return unsigned < 0 ? Long.MAX_VALUE : unsigned;
     }
 
+    /** A position has a time only once the cluster has version 9. */
+    private static ByteWriter encodeWithTime(Position position) {
+        ByteWriter out = encode(position);
+        if (position.commitMicros() != 0) {
+            out.writeFixed(position.commitMicros(), Long.BYTES);
+        }
+        return out;
+    }
+
     private static ByteWriter encode(Position position) {
         ByteWriter out = new ByteWriter(TIMED_BYTES + OWN_BYTES);
         out.writeFixed(position.generation(), Long.BYTES);
         out.writeFixed(position.lsn(), Long.BYTES);
         out.writeFixed(position.index(), INDEX_BYTES);
-        if (position.commitMicros() != 0) {
-            out.writeFixed(position.commitMicros(), Long.BYTES);
-        }
         return out;
     }
 }
