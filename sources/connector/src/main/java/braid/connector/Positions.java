@@ -4,6 +4,7 @@ import braid.postgres.Position;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.Since;
 import java.util.Arrays;
 
 /**
@@ -52,6 +53,7 @@ final class Positions {
     }
 
     /** A position has a time only once the cluster has version 9. */
+    @Since(9)
     private static ByteWriter encodeWithTime(Position position) {
         ByteWriter out = encode(position);
         if (position.commitMicros() != 0) {

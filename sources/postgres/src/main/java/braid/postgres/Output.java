@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * their records in the log. Each row takes more than two bytes there, which leaves room for a delete and a put.
  */
 final class Output {
-    private static final int VERSION_BY_RECORD = 9;
+    /** The cluster version from which no process that counts messages can take over. */
+    private static final int BY_RECORD_SINCE = 9;
 
     /** The index of a transaction's commit record. Those of its rows are below it. */
     private static final long COMMIT_INDEX = 1L << 48;
@@ -82,7 +83,7 @@ final class Output {
      * own marker, since no earlier session has numbered anything after that.
      */
     boolean upgrade() {
-        boolean now = !numbering.byRecord() && sink.clusterVersion() >= VERSION_BY_RECORD;
+        boolean now = !numbering.byRecord() && sink.clusterVersion() >= BY_RECORD_SINCE;
         if (now) {
             numbering = new Numbering(true, numbering.heardFrom());
         }
