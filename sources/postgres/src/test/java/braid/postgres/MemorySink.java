@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class MemorySink implements ChangeSink {
     volatile Consumer<CapturedChange> watcher = change -> {};
 
     volatile boolean readyToSweep = true;
+    volatile int clusterVersion = 9;
 
     MemorySink() {
         Arrays.fill(highest, Position.BEFORE_ALL);
@@ -53,6 +55,16 @@ final class MemorySink implements ChangeSink {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public synchronized Position highestPosition() {
+        return Collections.max(List.of(highest));
+    }
+
+    @Override
+    public int clusterVersion() {
+        return clusterVersion;
     }
 
     @Override
