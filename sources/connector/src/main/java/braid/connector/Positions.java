@@ -1,9 +1,10 @@
 package braid.connector;
 
 import braid.postgres.Position;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.ByteReader;
+import braid.wire.Since;
 import java.util.Arrays;
 
 /**
@@ -25,13 +26,13 @@ final class Positions {
 
     Bytes of(Position position) {
         reached = position;
-        return encode(position).view();
+        return encodeWithTime(position).view();
     }
 
     /** Returns a position above all so far, and below any later one of the capture's. */
     Bytes nextAfter(Position passed) {
         reached = passed.compareTo(reached) > 0 ? passed : reached;
-        ByteWriter out = encode(reached);
+        ByteWriter out = encodeWithTime(reached);
         out.writeFixed(epoch, Long.BYTES);
         out.writeFixed(++count, INDEX_BYTES);
         return out.view();
@@ -51,14 +52,21 @@ final class Positions {
         return unsigned < 0 ? Long.MAX_VALUE : unsigned;
     }
 
+    /** A position has a time only once the cluster has version 9. */
+    @Since(9)
+    private static ByteWriter encodeWithTime(Position position) {
+        ByteWriter out = encode(position);
+        if (position.commitMicros() != 0) {
+            out.writeFixed(position.commitMicros(), Long.BYTES);
+        }
+        return out;
+    }
+
     private static ByteWriter encode(Position position) {
         ByteWriter out = new ByteWriter(TIMED_BYTES + OWN_BYTES);
         out.writeFixed(position.generation(), Long.BYTES);
         out.writeFixed(position.lsn(), Long.BYTES);
         out.writeFixed(position.index(), INDEX_BYTES);
-        if (position.commitMicros() != 0) {
-            out.writeFixed(position.commitMicros(), Long.BYTES);
-        }
         return out;
     }
 }

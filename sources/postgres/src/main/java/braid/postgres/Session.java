@@ -3,6 +3,7 @@ package braid.postgres;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongConsumer;
@@ -105,7 +106,9 @@ final class Session {
             if (atMarker) {
                 atMarker = false;
                 onMarker(commit);
-            } else if (continuity.isProved() && output.hasPassedAny() && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
+            } else if (continuity.isProved()
+                    && output.hasPassedAny()
+                    && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
                 checkpoint(commit);
             }
         } else if (message instanceof PgOutput.Truncate truncate) {
