@@ -126,6 +126,7 @@ public final class Shards {
     final Storage storage;
     final Fetcher fetcher;
     public final LeaderRounds leading;
+    public final WriterNames writerNames;
     final WriteRate writeRate;
     final HistoryRate historyRate;
     final WriterRoom writerRoom = new WriterRoom(this);
@@ -156,6 +157,7 @@ public final class Shards {
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.partitionHeap = new PartitionHeap(context.catalog());
         this.leading = new LeaderRounds(context);
+        this.writerNames = new WriterNames(context);
 
         List<Integer> outgrown = SoleCopies.requireWhole(context);
         if (CatalogCopy.wasDeletedFrom(context.host().disk())) {
@@ -432,7 +434,7 @@ public final class Shards {
         serve(NoteDrops.class, DropNotes::note);
         LossJudge.serve(this, context.catalog());
         ShardDates.serve(this);
-        WriterNames.serve(this, context);
+        writerNames.serve(this);
         ShiftTeller.start(context);
         ClockSurvey.serve(this, context);
         RecoveredSpans.serve(this, context);

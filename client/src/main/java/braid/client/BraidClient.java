@@ -122,7 +122,7 @@ public final class BraidClient implements AutoCloseable {
 
     /** Opens a named writer without waiting. */
     public CompletableFuture<NamedWriter> openNamedWriter(String name) {
-        return gate.submit(() -> bidFor(name).thenApply(found -> {
+        return gate.submit(() -> bidFor(name, false).thenApply(found -> {
             Nodes own = newNodes(nodes.loop);
             own.learn(nodes.known());
             NamedWriter opened = new NamedWriter(name, found, gate, own, newWriter(own), namedWriters::remove);
@@ -136,12 +136,12 @@ public final class BraidClient implements AutoCloseable {
     }
 
     /** Takes a name's next epoch. */
-    CompletableFuture<WriterFound> claim(String name) {
-        return gate.submit(() -> bidFor(name));
+    CompletableFuture<WriterFound> claim(String name, boolean acceptsLoss) {
+        return gate.submit(() -> bidFor(name, acceptsLoss));
     }
 
-    private CompletableFuture<WriterFound> bidFor(String name) {
-        return NamedWriterProtocol.open(name, nodes.loop.random().nextLong(), nodes::call);
+    private CompletableFuture<WriterFound> bidFor(String name, boolean acceptsLoss) {
+        return NamedWriterProtocol.open(name, nodes.loop.random().nextLong(), acceptsLoss, nodes::call);
     }
 
     /** Opens a reader, and waits until its start is fixed. */

@@ -32,6 +32,7 @@ public final class NamedWriter implements AutoCloseable {
     private final LoopGate gate;
     private final Nodes nodes;
     private final Writer writer;
+    private final Spans spans;
     private final Consumer<NamedWriter> onEnded;
     private volatile @Nullable BraidException ended;
 
@@ -53,7 +54,8 @@ public final class NamedWriter implements AutoCloseable {
         this.nodes = nodes;
         this.writer = writer;
         this.onEnded = onEnded;
-        writer.writeAs(new Spans(name, found), this::end);
+        this.spans = new Spans(name, found);
+        writer.writeAs(spans, this::end);
     }
 
     /** Returns a number that is higher each time the name is opened. */
@@ -123,7 +125,7 @@ public final class NamedWriter implements AutoCloseable {
                 new SaveCheckpoint(name, epoch(), ++checkpoints, new Checkpoint(at, Bytes.of(state.copy())));
         lastCheckpoint = orWhyEnded(CompletableFuture.allOf(flush(), lastCheckpoint)
                 .thenCompose(saved -> gate.submit(
-                        () -> Futures.retrying(nodes.loop, FOR_EVER, () -> ended == null, () -> nodes.call(save))))
+                        () -> Futures.retrying(nodes.loop, FOR_EVER, () -> ended == null, () -> spans.uncheckpointed.save(save, nodes))))
                 .thenAccept(done -> {}));
         return lastCheckpoint.copy();
     }

@@ -20,9 +20,14 @@ public final class NamedWriters {
         return client.call(new ListWriters()).thenApply(WriterList::writers);
     }
 
+    /** Ends a name's writer. The changes that were refused because a shard lost them after a move count as saved from then on. */
+    public CompletableFuture<Void> acceptLoss(String name) {
+        return client.claim(name, true).thenAccept(found -> {});
+    }
+
     /** Ends a name's writer, and forgets its checkpoint and its positions. Needs the right to write the name. */
     public CompletableFuture<Void> drop(String name) {
-        return client.claim(name)
+        return client.claim(name, false)
                 .thenCompose(found -> client.call(new DropWriter(name, found.epoch())))
                 .thenAccept(done -> {});
     }

@@ -1,5 +1,6 @@
 package braid.client;
 
+import java.util.function.Function;
 import braid.host.Loop;
 import braid.host.Network;
 import braid.link.Dispatcher;
@@ -166,8 +167,18 @@ final class Nodes {
 
     /** Does the same, but only through these nodes if any are named. */
     <R extends Message> CompletableFuture<R> call(Request<R> request, List<String> only) {
+        return call(link -> CompletableFuture.completedFuture(null), request, only);
+    }
+
+    /** Asks any node as {@link #call} does, but on each link only once a check on that link has succeeded. */
+    <R extends Message> CompletableFuture<R> callAfter(Function<Link, CompletableFuture<?>> check, Request<R> request) {
+        return call(check, request, List.of());
+    }
+
+    private <R extends Message> CompletableFuture<R> call(
+            Function<Link, CompletableFuture<?>> check, Request<R> request, List<String> only) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        attempt(request, route(only), loop.nowMicros() + timeoutMicros, null, result);
+        attempt(check, request, route(only), loop.nowMicros() + timeoutMicros, null, result);
         return result;
     }
 
@@ -229,6 +240,7 @@ final class Nodes {
 
     /** Tries until the deadline. {@code lastAnswer} is a live node's refusal, which says more than a dead one's silence. */
     private <R extends Message> void attempt(
+            Function<Link, CompletableFuture<?>> check,
             Request<R> request,
             Route route,
             long deadline,
@@ -242,13 +254,13 @@ final class Nodes {
         Request<R> sent = request.delayedBy(loop.nowMicros() - (deadline - timeoutMicros));
         Futures.whenDone(
                 loop,
-                route.hasAlternative() ? link.callUntilDoubted(sent) : link.call(sent),
+                check.apply(link).thenCompose(passed -> route.hasAlternative() ? link.callUntilDoubted(sent) : link.call(sent)),
                 reply -> result.complete(feeds.shareIn(reply)),
                 refusal -> {
                     BraidException answer = link.answers() || !refusal.isRetryable() ? refusal : lastAnswer;
                     if (refusal.isRetryable() && loop.nowMicros() < deadline) {
                         retryListener.accept(answer != null ? answer : refusal);
-                        loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, answer, result));
+                        loop.schedule(route.moveOn(refusal), () -> attempt(check, request, route, deadline, answer, result));
                     } else {
                         result.completeExceptionally(answer != null ? answer : refusal);
                     }

@@ -67,6 +67,10 @@ final class Outcomes {
 
     void save(List<PendingWrites> writes, Ack ack) {
         buffer.release(writes);
+        Spans named = writes.isEmpty() ? null : writes.get(0).spans;
+        if (named != null) {
+            named.uncheckpointed.onSaved(ack);
+        }
         int next = 0;
         Instant savedAt = ack.savedAt();
         for (PendingWrites some : writes) {

@@ -2,6 +2,7 @@ package braid.client;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.protocol.NamedWriterProtocol.Gap;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Mark;
@@ -18,9 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Leaves out a named writer's changes that are saved, and chains the others in each shard. Owned by the loop. */
 final class Spans {
+    final UncheckpointedWrites uncheckpointed = new UncheckpointedWrites();
+
     private final String name;
     private final long epoch;
     private final List<ShardMarks> marks;
+    private final List<Gap> gaps;
     private final Map<Integer, Span> lastSpans = new HashMap<>();
 
     /** No change above this was saved when the name was opened. */
@@ -30,6 +34,7 @@ final class Spans {
         this.name = name;
         this.epoch = found.epoch();
         this.marks = found.shards();
+        this.gaps = found.gaps();
         marks.forEach(shard -> lastSpans.put(shard.shard(), new Span(name, epoch, Bytes.EMPTY, shard.own(), -1)));
         this.highestMark = marks.stream()
                 .flatMap(shard -> shard.marks().stream())
@@ -43,6 +48,9 @@ final class Spans {
         Bytes position = requireNonNull(write.position);
         PendingWrites.Result placed = write.results.get(0);
         Table table = requireNonNull(placed.destination).table;
+        for (Gap gap : gaps) {
+            gap.requireOutside(table, placed.partition, position);
+        }
         write.spans = this;
         return NamedWriterProtocol.compare(position, highestMark) > 0
                 || marks.stream().noneMatch(shard -> shard.haveSaved(table, placed.partition, position));

@@ -1,5 +1,6 @@
 package braid.access;
 
+import braid.source.Source;
 import braid.catalog.Catalog;
 import braid.catalog.DroppedTables;
 import braid.link.Link;
@@ -55,7 +56,8 @@ final class WriteAuthorizer {
         List<Batch> passed = new ArrayList<>(write.batches().size());
         List<Ack> refused = new ArrayList<>();
         for (Batch batch : write.batches()) {
-            BraidException refusal = everywhere ? null : refusalOf(batch);
+            BraidException refusal = refusalOfName(batch.span());
+            refusal = refusal != null || everywhere ? refusal : refusalOf(batch);
             if (refusal == null) {
                 passed.add(batch.ofToken(token.name()));
             } else {
@@ -92,6 +94,11 @@ final class WriteAuthorizer {
                     verdicts.replaceAll(verdict -> verdict.refusal() == null ? saved.next() : verdict);
                     return new Produced(verdicts, produced.time());
                 });
+    }
+
+    /** A source's epoch is no secret. */
+    private @Nullable BraidException refusalOfName(@Nullable Span span) {
+        return span == null || Source.owns(token) ? null : Source.refusalOfWriter(span.name(), token::hash, catalog);
     }
 
     @Nullable

@@ -139,8 +139,8 @@ public final class Node {
         new LogUpgrader(loop, shards, control.editor(), version).start();
         readBuffers = Erasing.start(context, shards, control.editor(), erasedValues, subscriptions);
         access.manageWith(control.editor());
-        new SourceEditor(context, control.editor()).start();
         sources = new SourceRuns(context);
+        new SourceEditor(context, control.editor(), shards.writerNames, sources).start();
         monitor = Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();

@@ -14,6 +14,9 @@ public interface Connector {
     /** Fails unless this node can log in to the database. */
     CompletableFuture<Void> reach(SourceSpec spec);
 
+    /** Fails if anybody reads the source's slot, or if this node cannot find out. */
+    CompletableFuture<Void> requireUnread(SourceSpec spec);
+
     /**
      * Begins to do what the source's record wishes, and tries until it is stopped.
      *

@@ -1,5 +1,6 @@
 package braid.source;
 
+import java.util.function.Supplier;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.model.BraidException;
@@ -76,6 +77,17 @@ public record Source(
                         false))
                 .findAny()
                 .orElse(null);
+    }
+
+    /** Returns why a writer's name is not for the holder of a token, or null if it is no source's or that holder's own. */
+    public static @Nullable BraidException refusalOfWriter(String name, Supplier<String> tokenHash, Catalog catalog) {
+        Source owner = catalog.get(KIND, name.substring(name.lastIndexOf('.') + 1));
+        return owner == null || !owner.spec.writerName().equals(name) || owner.tokenHash.equals(tokenHash.get())
+                ? null
+                : new BraidException(
+                        ErrorCode.CONFLICT,
+                        "The writer '%s' belongs to the source '%s', and ends with it. Choose another name."
+                                .formatted(name, owner.name()));
     }
 
     public static boolean owns(Token token) {

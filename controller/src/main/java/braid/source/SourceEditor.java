@@ -2,6 +2,13 @@ package braid.source;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import org.jspecify.annotations.Nullable;
+import braid.model.Token;
+import braid.link.Versions;
+import braid.link.LinkProtocol.Hello;
+import braid.catalog.AdoptedVersion;
+import braid.shard.session.WriterNames;
+import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
@@ -31,13 +38,19 @@ public final class SourceEditor {
     /** A database must accept one node and another to fail over to. So many are tried for that. */
     private static final int NODES_CHECKED = 3;
 
+    private static final long FORGET_MICROS = 2_000_000;
+
     private final NodeContext context;
     private final Catalog catalog;
     private final Editor editor;
     private final SourceStatuses statuses;
     private final SourcePlacer placer;
+    private final WriterNames names;
+    private final SourceRuns runs;
 
-    public SourceEditor(NodeContext context, Editor editor) {
+    public SourceEditor(NodeContext context, Editor editor, WriterNames names, SourceRuns runs) {
+        this.names = names;
+        this.runs = runs;
         this.context = context;
         this.catalog = context.catalog();
         this.editor = editor;
@@ -52,6 +65,14 @@ public final class SourceEditor {
         editor.serve(ClaimSource.class, claim -> editor.edit(draft -> claim(draft, claim)));
         statuses.serve();
         placer.start();
+        names.reserveBy(this::refusalOfWriter);
+    }
+
+    /** Without security a source of release 0.7.0 shows no token, and so looks like any client of that release. */
+    private @Nullable BraidException refusalOfWriter(Hello client, String name) {
+        boolean mayBeAnOldSource = client.token().isEmpty()
+                && Math.max(client.version(), AdoptedVersion.in(catalog)) == Versions.FIRST;
+        return mayBeAnOldSource ? null : Source.refusalOfWriter(name, () -> Token.hashOf(client.token()), catalog);
     }
 
     /** A repeat may find the slot that its first attempt has led to, so the check's verdict counts only for a new name. */
@@ -59,7 +80,7 @@ public final class SourceEditor {
         SourceSpec spec = add.spec();
         spec.validate();
         CompletableFuture<Integer> checked = catalog.get(Source.KIND, spec.name()) == null
-                ? findNodeFor(spec)
+                ? findNodeFor(spec).thenCompose(node -> requireFreeName(spec).thenApply(free -> node))
                 : Futures.refused(ErrorCode.BUSY, "The name '" + spec.name() + "' is just being given up.");
         return checked.handle((node, refusal) -> spec)
                 .thenCompose(
@@ -81,6 +102,18 @@ public final class SourceEditor {
                 Source.KIND,
                 name,
                 new Source(add.spec(), add.ticket(), beginning, Wish.RUN, checkedNode.join(), draw(), ""));
+    }
+
+    private CompletableFuture<Void> requireFreeName(SourceSpec spec) {
+        return names.isInUse(spec.writerName()).thenAccept(isInUse -> {
+            if (isInUse) {
+                throw new BraidException(
+                        ErrorCode.ALREADY_EXISTS,
+                        ("The source would write as '%1$s', and there is a named writer of that name. Choose another name or --into."
+                                        + " If an earlier source has left it, drop it with DELETE /v1/writers/%1$s.")
+                                .formatted(spec.writerName()));
+            }
+        });
     }
 
     private CompletableFuture<Integer> findNodeFor(SourceSpec spec) {
@@ -129,7 +162,21 @@ public final class SourceEditor {
                         "Source '%s' has not asked for a repair. To copy tables again, use 'braid source backfill'."
                                 .formatted(source.name()));
             }
-        });
+        }).thenCompose(needed -> requireNoOtherReader(source));
+    }
+
+    /**
+     * After a loss a source reads no slot, so a reader is another cluster's: this one may be a rehearsed restore. The request itself
+     * is refused, since a run that kept trying would take the slot when that reader next connects.
+     */
+    private CompletableFuture<?> requireNoOtherReader(Source source) {
+        if (!source.beginning().precedesLossIn(catalog) || source.wish() == Wish.DROP) {
+            return completedFuture(null);
+        }
+        RequireUnreadSlot check = new RequireUnreadSlot(source.spec());
+        return AdoptedVersion.in(catalog) < RequireUnreadSlot.VERSION
+                ? runs.answer(check)
+                : context.peers().call(source.node(), check);
     }
 
     private void steer(Draft draft, SteerSource steer) {
@@ -147,6 +194,24 @@ public final class SourceEditor {
     }
 
     private CompletableFuture<Done> drop(DropSource drop) {
+        return catalog.refresh().thenCompose(fresh -> {
+            Source source = catalog.get(Source.KIND, drop.name());
+            if (source == null || source.identity() != drop.identity()) {
+                return decideDrop(drop);
+            }
+            return drop.leaveSlot()
+                    ? decideDrop(drop).thenCompose(done -> tryToForgetName(source))
+                    : requireNoOtherReader(source).thenCompose(unread -> decideDrop(drop));
+        });
+    }
+
+    /** No run is left to do it. If it fails, the next add says how to. */
+    private CompletableFuture<Done> tryToForgetName(Source dropped) {
+        return Futures.retrying(context.loop(), FORGET_MICROS, () -> names.forget(dropped.spec().writerName(), draw()))
+                .exceptionally(failure -> new Done());
+    }
+
+    private CompletableFuture<Done> decideDrop(DropSource drop) {
         return editor.decide(draft -> {
                     Source source = catalog.get(Source.KIND, drop.name());
                     if (source == null || source.identity() != drop.identity()) {

@@ -1,5 +1,6 @@
 package braid.source;
 
+import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
@@ -10,7 +11,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes tell one another about sources. Tags 1590 to 1609. */
+/** What nodes tell one another about sources. Tags 1590 to 1609, and 2110 to 2119. */
 public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#checkNew}. */
     @Tag(1590)
@@ -19,6 +20,13 @@ public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#reach}. */
     @Tag(1591)
     record ReachDatabase(SourceSpec spec) implements Request<Done> {}
+
+    /** See {@link Connector#requireUnread}. */
+    @Since(RequireUnreadSlot.VERSION)
+    @Tag(2110)
+    record RequireUnreadSlot(SourceSpec spec) implements Request<Done> {
+        static final int VERSION = 9;
+    }
 
     /** A node that does not run this revision yet answers that it is starting. */
     @Tag(1592)

@@ -3,6 +3,7 @@ package braid.source;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -37,6 +38,7 @@ public final class SourceRuns {
                 .serve(CheckNewSource.class, (link, check) -> onLoop(connector().checkNew(check.spec())));
         context.dispatcher()
                 .serve(ReachDatabase.class, (link, reach) -> onLoop(connector().reach(reach.spec())));
+        context.dispatcher().serve(RequireUnreadSlot.class, (link, check) -> answer(check));
         context.dispatcher().serve(AskRun.class, (link, ask) -> completedFuture(progressOf(ask)));
         context.dispatcher().serve(BackfillRun.class, (link, backfill) -> backfill(backfill));
     }
@@ -45,6 +47,10 @@ public final class SourceRuns {
     public void runWith(Connector only) {
         connector = only;
         follow();
+    }
+
+    CompletableFuture<Done> answer(RequireUnreadSlot check) {
+        return onLoop(connector().requireUnread(check.spec()));
     }
 
     private void follow() {

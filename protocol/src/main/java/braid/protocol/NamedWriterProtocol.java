@@ -2,6 +2,8 @@ package braid.protocol;
 
 import static braid.protocol.Arguments.require;
 
+import java.util.HexFormat;
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -42,8 +44,45 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * A name's changes up to a position are saved, for a range of slots.
      *
      * @param origin the shard that saved them. A shard that took over slots also keeps the marks of their former shards.
+     * @param life of the name, from an opening to a drop. Only shards know it, and it is 0 if the name is from release 0.7.0.
      */
-    public record Mark(int origin, long fromSlot, long toSlot, Bytes position, int newestTable) {}
+    public record Mark(int origin, long fromSlot, long toSlot, Bytes position, int newestTable, @Since(9) long life) {
+        public Mark(int origin, long fromSlot, long toSlot, Bytes position, int newestTable) {
+            this(origin, fromSlot, toSlot, position, newestTable, 0);
+        }
+
+        boolean covers(long slot, Bytes at) {
+            return fromSlot <= slot && slot < toSlot && compare(at, position) <= 0;
+        }
+    }
+
+    /**
+     * Changes that a shard has lost after it had ended. Its successors' marks cover them, and later changes of their keys may be saved.
+     *
+     * @param had how far the shard had come at most
+     * @param kept the marks that it has now
+     */
+    public record Gap(Mark had, ShardMarks kept) {
+        /** Throws if a change may be one of those. */
+        public void requireOutside(Table table, int partition, Bytes position) {
+            long slot = table.slotOf(partition);
+            if (had.covers(slot, position) && !kept.cover(slot, position)) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND,
+                        ("The change at position %s may have been lost with shard %d, which had passed its partitions on by then."
+                                        + " Its changes after %s and up to %s cannot be saved again, since later ones may have followed."
+                                        + " Salvage them, or do without. Then accept the writer's loss, and send the source again.")
+                                .formatted(shown(position), had.origin, shown(kept.own()), shown(had.position)));
+            }
+        }
+
+        private static String shown(Bytes position) {
+            String text = position.text();
+            return text.chars().allMatch(c -> c >= ' ' && c <= '~')
+                    ? '"' + text + '"'
+                    : "0x" + HexFormat.of().formatHex(position.copy());
+        }
+    }
 
     public record ShardMarks(int shard, List<Mark> marks) {
         /** Returns the position at which the shard's next {@link Span} must begin. */
@@ -84,7 +123,7 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
         /** Returns whether the change with a position, in one of the shard's slots, is saved. */
         boolean cover(long slot, Bytes position) {
             for (Mark mark : marks) {
-                if (mark.fromSlot <= slot && slot < mark.toSlot && compare(position, mark.position) <= 0) {
+                if (mark.covers(slot, position)) {
                     return true;
                 }
             }
@@ -100,9 +139,14 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      *
      * @param epoch 0 to ask for one
      * @param nonce a random number, which tells a repeat from a rival that bids the same epoch
+     * @param acceptsLoss whether the name's gaps are to count as saved from now on
      */
     @Tag(1540)
-    public record OpenWriter(String name, long epoch, long nonce) implements Request<WriterFound> {}
+    public record OpenWriter(String name, long epoch, long nonce, @Since(9) boolean acceptsLoss) implements Request<WriterFound> {
+        public OpenWriter(String name, long epoch, long nonce) {
+            this(name, epoch, nonce, false);
+        }
+    }
 
     /**
      * What the shards have of a name.
@@ -113,7 +157,7 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      */
     @Tag(1541)
     public record WriterFound(
-            long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint, List<ShardMarks> shards)
+            long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint, List<ShardMarks> shards, @Since(9) List<Gap> gaps)
             implements Message {}
 
     /** Asks for the checkpoint and some shards' marks, for a sender that keeps nothing but the epoch. */
@@ -144,8 +188,8 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
 
     /** Bids for a name until an epoch is granted. */
     public static CompletableFuture<WriterFound> open(
-            String name, long nonce, Function<OpenWriter, CompletableFuture<WriterFound>> ask) {
-        return bid(new OpenWriter(name, 0, nonce), BIDS, ask);
+            String name, long nonce, boolean acceptsLoss, Function<OpenWriter, CompletableFuture<WriterFound>> ask) {
+        return bid(new OpenWriter(name, 0, nonce, acceptsLoss), BIDS, ask);
     }
 
     private static CompletableFuture<WriterFound> bid(
@@ -157,7 +201,7 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
         return ask.apply(bid)
                 .thenCompose(found -> found.epoch == bid.epoch
                         ? CompletableFuture.completedFuture(found)
-                        : bid(new OpenWriter(bid.name, found.epoch, bid.nonce), left - 1, ask));
+                        : bid(new OpenWriter(bid.name, found.epoch, bid.nonce, bid.acceptsLoss), left - 1, ask));
     }
 
     /** Orders positions as unsigned bytes. */

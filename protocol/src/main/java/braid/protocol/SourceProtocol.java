@@ -33,6 +33,11 @@ public final class SourceProtocol implements Vocabulary.Protocol {
             int partitions) {
         private static final int MOST_CHARS = 16 << 10;
 
+        /** Returns the name under which the source writes. */
+        public String writerName() {
+            return tableNamed(name);
+        }
+
         /** Refuses what is wrong for any database. No refusal repeats the URL or the variable, which may hold a secret. */
         public void validate() {
             require(

@@ -2,6 +2,7 @@ package braid.shard.move;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.shard.session.WriterNameProtocol.Life;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.shard.Registers.Register;
@@ -40,15 +41,20 @@ final class InheritedMarks implements Inheritance.Part {
         return left;
     }
 
-    /** Claims differ only while a name is being opened, and the later epoch has then fenced the other at home. */
+    /** Epochs differ only while a name is being opened, and the later one has then fenced the other at home. Lives differ after a loss too. */
     @Override
     public Bytes join(String key, List<Bytes> values) {
-        return Collections.max(
-                values,
-                key.startsWith(WriterMarks.CLAIMS)
-                        ? Comparator.comparingLong(value ->
-                                Records.decode(Claim.class, value).bid().epoch())
-                        : Comparator.comparing(
-                                value -> Records.decode(Mark.class, value).position(), NamedWriterProtocol::compare));
+        if (key.startsWith(WriterMarks.MARKS)) {
+            return Collections.max(
+                    values,
+                    Comparator.comparing(
+                            value -> Records.decode(Mark.class, value),
+                            Comparator.comparingLong(Mark::life)
+                                    .thenComparing(Mark::position, NamedWriterProtocol::compare)));
+        }
+        List<Claim> claims = values.stream().map(value -> Records.decode(Claim.class, value)).toList();
+        Claim latest = Collections.max(claims, Comparator.comparingLong(claim -> claim.bid().epoch()));
+        Claim ofLatestLife = Collections.max(claims, Comparator.comparingLong(claim -> Life.idOf(claim.life())));
+        return Records.encode(Claim.class, latest.in(ofLatestLife.life(), null));
     }
 }

@@ -254,14 +254,14 @@ public final class ProducerStates {
         return new NumberChecked(refusal == null || refusal.toException().isRetryable() ? null : refusal);
     }
 
-    /** Returns the stamp at which an HTTP writer's repeated batch was saved, if only its sequence numbers are forgotten. */
+    /** Returns the stamp at which a repeated batch was saved, if only its sequence numbers are forgotten. */
     public long stampOfStripped(Batch batch) {
         ProducerSession session = byId.get(batch.session());
         Receipt receipt = session == null ? null : session.receipts.find(batch.number());
         boolean isStripped = receipt != null
                 && receipt.sequences.length == 0
                 && receipt.checksum == batch.changes().checksum();
-        return receipt != null && isStripped && batch.sparse() && !Batch.isPermanent(batch.session())
+        return receipt != null && isStripped && !Batch.isPermanent(batch.session())
                 ? receipt.stamp
                 : Stamps.NONE;
     }

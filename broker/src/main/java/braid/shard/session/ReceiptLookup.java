@@ -41,7 +41,18 @@ public final class ReceiptLookup {
     }
 
     private static Ack saved(Batch batch, long stamp, long[] sequences) {
-        return new Ack(batch.shard(), batch.session(), batch.number(), stamp, sequences, null);
+        boolean needsZeros = sequences.length == 0 && !batch.sparse(); // The library takes a number for each change.
+        long[] told = needsZeros ? new long[countOf(batch.changes())] : sequences;
+        return new Ack(batch.shard(), batch.session(), batch.number(), stamp, told, null);
+    }
+
+    private static int countOf(Bytes changes) {
+        ChangeFormat change = new ChangeFormat();
+        int count = 0;
+        for (ByteReader in = changes.reader(); in.hasRemaining(); change.read(in), count++) {
+            in.readVarint();
+        }
+        return count;
     }
 
     private static long[] sequencesIn(List<Piece> entry, Bytes changes) {

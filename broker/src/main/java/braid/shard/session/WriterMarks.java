@@ -3,6 +3,11 @@ package braid.shard.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Predicate;
+import braid.shard.session.WriterNameProtocol.SettleName;
+import braid.shard.session.WriterNameProtocol.Gaps;
+import braid.shard.session.WriterNameProtocol.Life;
+import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -42,6 +47,9 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
 
     public static final String MARKS = PREFIX + "mark/";
 
+    /** The version from which names have lives and gaps. */
+    static final int LIVES_VERSION = 9;
+
     private static final int MOVE_MILLIS = 20;
 
     /**
@@ -52,9 +60,13 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
      * @param fromSlot where the shard's slots begin
      * @param drops how many partitions had been dropped with their tables
      */
-    public record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops) {
+    public record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops, @Since(9) @Nullable Life life, @Since(9) @Nullable Gaps gaps) {
         public Claim over(long from, long to) {
-            return new Claim(bid, since, firstHistory, from, to, drops);
+            return new Claim(bid, since, firstHistory, from, to, drops, life, null);
+        }
+
+        public Claim in(@Nullable Life other, @Nullable Gaps itsGaps) {
+            return new Claim(bid, since, firstHistory, fromSlot, toSlot, drops, other, itsGaps);
         }
     }
 
@@ -101,13 +113,40 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                 held == null ? bid.history() : held.firstHistory,
                 request.fromSlot(),
                 request.toSlot(),
-                catalog.droppedTables().partitions());
+                catalog.droppedTables().partitions(),
+                held == null ? noLife() : held.life,
+                held == null ? null : held.gaps);
         List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
-        ShardMarks marks = marks();
-        marks.marks().stream()
-                .filter(marks::hasPassed)
-                .forEach(mark -> puts.add(new Put(markKey(mark.origin()), Put.ANY, null)));
+        if (held != null && held.bid.history() == bid.history()) { // After a loss they show where a gap ends.
+            puts.addAll(removingMarks(marks()::hasPassed));
+        }
         return update(puts).thenCompose(stamp -> afterEarlierBatches(request));
+    }
+
+    /** All who work on one bid come to the same life, so a late copy of this removes nothing that the epoch has saved. */
+    CompletableFuture<NameHeld> settle(SettleName request) {
+        Claim held = claim();
+        if (held == null || !held.bid.equals(request.claim().bid())) {
+            return completedFuture(
+                    NameHeld.outbidBy(Math.max(request.claim().bid().epoch() + 1, shard.nextStamp())));
+        }
+        if (shard.registers().version() < LIVES_VERSION) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " is being upgraded.", MOVE_MILLIS);
+        }
+        long life = Life.idOf(request.life());
+        List<Put> puts = new ArrayList<>(removingMarks(mark -> mark.life() != life));
+        puts.add(replacingClaim(Records.encode(Claim.class, held.in(request.life(), request.gaps()))));
+        if (life != Life.idOf(held.life)) {
+            puts.add(new Put(CHECKPOINTS + name, Put.ANY, null));
+        }
+        return update(puts).thenCompose(stamp -> afterEarlierBatches(request.claim()));
+    }
+
+    CompletableFuture<NameHeld> readEnded() {
+        return shard.close(Stamps.NONE).thenApply(closed -> {
+            Claim claim = claim();
+            return claim == null ? NameHeld.outbidBy(0) : held(claim);
+        });
     }
 
     /** Reads the present state for the epoch that holds the name. */
@@ -149,9 +188,9 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             throw NamedWriterProtocol.fenced(name);
         }
         List<Put> puts = new ArrayList<>();
-        puts.add(replacingClaim(claim != null && keepsClaim ? Records.encode(Claim.class, claim) : null));
+        puts.add(replacingClaim(claim != null && keepsClaim ? Records.encode(Claim.class, claim.in(noLife(), null)) : null));
         puts.add(new Put(CHECKPOINTS + name, Put.ANY, null));
-        marks().marks().forEach(mark -> puts.add(new Put(markKey(mark.origin()), Put.ANY, null)));
+        puts.addAll(removingMarks(mark -> true));
         return update(puts);
     }
 
@@ -162,7 +201,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         if (claim != null && claim.bid.epoch() > epoch) {
             return NamedWriterProtocol.fenced(name);
         }
-        if (claim == null || claim.bid.epoch() < epoch) {
+        if (claim == null || claim.bid.epoch() < epoch || Life.idOf(claim.life) == Life.NONE) {
             return forgotten("does not know this epoch: the name was dropped, or the shard has lost data");
         }
         if (catalog.droppedTables().partitions() > claim.drops) {
@@ -183,8 +222,32 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                         .formatted(shard.id(), why, name));
     }
 
+    /** Returns the marks of the claim's life, as clients know them. A merge can have brought others. */
     ShardMarks marks() {
-        return marksUnder(shard, MARKS + name + "/");
+        Claim claim = claim();
+        long life = claim == null ? Life.NONE : Life.idOf(claim.life);
+        return new ShardMarks(
+                shard.id(),
+                storedMarks().stream()
+                        .filter(mark -> mark.life() == life)
+                        .map(mark -> new Mark(
+                                mark.origin(), mark.fromSlot(), mark.toSlot(), mark.position(), mark.newestTable()))
+                        .toList());
+    }
+
+    private List<Mark> storedMarks() {
+        return marksUnder(shard, MARKS + name + "/").marks();
+    }
+
+    private List<Put> removingMarks(Predicate<Mark> which) {
+        return storedMarks().stream()
+                .filter(which)
+                .map(mark -> new Put(markKey(mark.origin()), Put.ANY, null))
+                .toList();
+    }
+
+    private @Nullable Life noLife() {
+        return shard.registers().version() < LIVES_VERSION ? null : new Life(Life.NONE, shard.closedStamp(), 0, 0);
     }
 
     /** Returns all marks of the name to which one belongs. */
@@ -208,7 +271,8 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                 claim.fromSlot,
                 claim.toSlot,
                 span.through(),
-                Math.max(span.newestTable(), marks().newestTable()));
+                Math.max(span.newestTable(), marks().newestTable()),
+ Life.idOf(claim.life));
         return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
     }
 
@@ -230,9 +294,14 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
 
     private NameHeld held(Claim claim) {
         Saved saved = saved();
-        return saved == null
-                ? new NameHeld(claim.bid.epoch(), claim.firstHistory, null, marks())
-                : new NameHeld(claim.bid.epoch(), saved.history, saved.checkpoint, marks());
+        return new NameHeld(
+                claim.bid.epoch(),
+                saved == null ? claim.firstHistory : saved.history,
+                saved == null ? null : saved.checkpoint,
+                marks(),
+                claim.life,
+                claim.gaps,
+                Life.idOf(claim.life) == Life.NONE ? shard.closedStamp() : 0);
     }
 
     private WriterInfo info() {

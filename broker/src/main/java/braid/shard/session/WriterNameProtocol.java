@@ -1,5 +1,7 @@
 package braid.shard.session;
 
+import braid.protocol.NamedWriterProtocol.Gap;
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.peer.ToShard;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -12,7 +14,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask shards about named writers. Tags 1555 to 1569. {@link WriterMarks} answers. */
+/** What nodes ask shards about named writers. Tags 1555 to 1569, and 2100 to 2109. {@link WriterMarks} answers. */
 public final class WriterNameProtocol implements Vocabulary.Protocol {
     /**
      * An attempt to open a name.
@@ -21,6 +23,29 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
      * @param history a checksum of those among them that may have lost changes
      */
     public record Bid(long epoch, long nonce, int recoveries, int history) {}
+
+    /**
+     * The time of a name from its first opening to its drop. Marks count only within it. Null stands for a life that release 0.7.0 began.
+     *
+     * @param id the epoch that began it, or {@link #NONE} while a shard has a claim and does not know the life yet
+     * @param stamp one that the home shard had closed when it had that epoch's claim. Without a life, when the shard was first seen to lack one.
+     * @param recoveries how many the catalog had by then
+     * @param lastShard the highest number of a shard by then
+     */
+    public record Life(long id, long stamp, int recoveries, int lastShard) {
+        static final long NONE = -1;
+
+        public static long idOf(@Nullable Life life) {
+            return life == null ? 0 : life.id;
+        }
+    }
+
+    /**
+     * A name's gaps, which its home shard keeps.
+     *
+     * @param history up to which the losses have been searched for gaps, as in a {@link Bid}
+     */
+    public record Gaps(int history, List<Gap> all) {}
 
     /** Names the shard's slots, which its leader's copy of the catalog may lack, and says whether the sender takes it to be open. */
     @Tag(1555)
@@ -32,12 +57,13 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
      *
      * @param epoch if it is not the one that was asked for, a higher one to bid
      * @param history of the bid whose epoch saved the checkpoint, or without one of the name's first bid
+     * @param closed a stamp that the shard had closed, if it lacks a life
      */
     @Tag(1556)
     public record NameHeld(
-            long epoch, int history, @Nullable Checkpoint checkpoint, ShardMarks marks) implements Message {
+            long epoch, int history, @Nullable Checkpoint checkpoint, ShardMarks marks, @Since(9) @Nullable Life life, @Since(9) @Nullable Gaps gaps, @Since(9) long closed) implements Message {
         static NameHeld outbidBy(long epoch) {
-            return new NameHeld(epoch, 0, null, new ShardMarks(0, List.of()));
+            return new NameHeld(epoch, 0, null, new ShardMarks(0, List.of()), null, null, 0);
         }
     }
 
@@ -52,4 +78,19 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
 
     @Tag(1560)
     public record ListNames(int shard) implements ToShard<WriterList> {}
+
+    /** Follows a {@link ClaimName}, and gives the claim its life and gaps. The shard forgets what it has of other lives. */
+    @Since(9)
+    @Tag(2100)
+    public record SettleName(ClaimName claim, @Nullable Life life, @Nullable Gaps gaps) implements ToShard<NameHeld> {
+        @Override
+        public int shard() {
+            return claim.shard;
+        }
+    }
+
+    /** Asks a shard that has ended, whatever epoch it knows. */
+    @Since(9)
+    @Tag(2101)
+    public record ReadEndedName(int shard, String name) implements ToShard<NameHeld> {}
 }

@@ -1,8 +1,17 @@
 package braid.shard.session;
 
 import static braid.protocol.Arguments.require;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.link.LinkProtocol.Hello;
+import braid.link.LinkProtocol;
+import braid.shard.session.WriterNameProtocol.ReadEndedName;
+import braid.shard.session.WriterNameProtocol.SettleName;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import braid.wire.NeededVersion;
+import braid.link.Link;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
@@ -46,81 +55,104 @@ import java.util.stream.Stream;
 
 /** Answers clients' requests about named writers, on any node, by asking the shards. It keeps nothing. */
 public final class WriterNames {
+    /** Keeps names for their owners, also where no token is required. */
+    public interface Reservations {
+        /** Returns why a client that has greeted so may not use a name, or null if it may. */
+        @Nullable
+        BraidException refusalOf(Hello client, String name);
+    }
+
     private final Catalog catalog;
     private final Leaders leaders;
+    private Reservations reservations = (client, name) -> null;
 
-    private WriterNames(NodeContext context) {
+    public WriterNames(NodeContext context) {
         this.catalog = context.catalog();
         this.leaders = context.leaders();
     }
 
-    public static void serve(Shards shards, NodeContext context) {
-        WriterNames names = new WriterNames(context);
-        context.dispatcher().serve(OpenWriter.class, (link, open) -> names.open(open));
-        context.dispatcher().serve(ResumeWriter.class, (link, resume) -> names.resume(resume));
-        context.dispatcher().serve(SaveCheckpoint.class, (link, save) -> names.save(save));
-        context.dispatcher().serve(DropWriter.class, (link, drop) -> names.drop(drop));
-        context.dispatcher().serve(ListWriters.class, (link, list) -> names.list());
+    public void serve(Shards shards) {
+        NodeContext context = shards.context;
+        context.dispatcher()
+                .serve(OpenWriter.class, (link, open) -> catalog.refresh()
+                        .thenCompose(fresh -> ifAllowed(link, open.name(), () -> open(open)))
+                        .thenApply(found -> requireUnderstood(found, link)));
+        context.dispatcher()
+                .serve(ResumeWriter.class, (link, resume) -> ifAllowed(link, resume.name(), () -> resume(resume)).thenApply(found -> requireUnderstood(found, link)));
+        context.dispatcher()
+                .serve(SaveCheckpoint.class, (link, save) -> ifAllowed(link, save.name(), () -> save(save)));
+        context.dispatcher()
+                .serve(DropWriter.class, (link, drop) -> ifAllowed(link, drop.name(), () -> drop(drop)));
+        context.dispatcher().serve(ListWriters.class, (link, list) -> list());
 
         shards.serve(
-                ClaimName.class, (shard, claim) -> names.in(shard, claim.name()).claim(claim));
+                ClaimName.class, (shard, claim) -> in(shard, claim.name()).claim(claim));
+        shards.serve(SettleName.class, (shard, settle) -> in(shard, settle.claim().name()).settle(settle));
+        shards.serve(ReadEndedName.class, (shard, read) -> in(shard, read.name()).readEnded());
         shards.serve(
-                ReadName.class, (shard, read) -> names.in(shard, read.name()).resume(read.epoch()));
+                ReadName.class, (shard, read) -> in(shard, read.name()).resume(read.epoch()));
         shards.serve(
                 StoreCheckpoint.class,
-                (shard, store) -> names.in(shard, store.request().name())
+                (shard, store) -> in(shard, store.request().name())
                         .save(store.request())
                         .thenApply(stamp -> new Done()));
         shards.serve(
                 ReleaseName.class,
-                (shard, release) -> names.in(shard, release.name())
+                (shard, release) -> in(shard, release.name())
                         .release(release.epoch(), release.keepsClaim())
                         .thenApply(stamp -> new Done()));
         shards.serve(
                 ListNames.class,
                 (shard, list) -> shard.close(Stamps.NONE)
-                        .thenApply(closed -> new WriterList(WriterMarks.atHomeIn(shard, context.catalog()))));
+                        .thenApply(closed -> new WriterList(WriterMarks.atHomeIn(shard, catalog))));
+    }
+
+    public void reserveBy(Reservations only) {
+        reservations = only;
+    }
+
+    public CompletableFuture<Boolean> isInUse(String name) {
+        return leaders.call(new ListNames(homeOf(name)))
+                .thenApply(list -> list.writers().stream().anyMatch(writer -> writer.name().equals(name)));
+    }
+
+    /** Drops a name, unless it is reserved or is opened again meanwhile. */
+    public CompletableFuture<Done> forget(String name, long nonce) {
+        return NamedWriterProtocol.open(name, nonce, false, open -> catalog.refresh()
+                        .thenCompose(fresh -> ifAllowed(Hello.of(0, LinkProtocol.CLIENT, ""), name, () -> open(open))))
+                .thenCompose(found -> drop(new DropWriter(name, found.epoch())));
+    }
+
+    private <R> CompletableFuture<R> ifAllowed(Link link, String name, Supplier<CompletableFuture<R>> work) {
+        return ifAllowed(requireNonNull(link.remote()), name, work);
+    }
+
+    /** This node may not have heard of an owner's new token yet. */
+    private <R> CompletableFuture<R> ifAllowed(Hello client, String name, Supplier<CompletableFuture<R>> work) {
+        return reservations.refusalOf(client, name) == null
+                ? work.get()
+                : catalog.refresh().thenCompose(fresh -> {
+                    BraidException refusal = reservations.refusalOf(client, name);
+                    return refusal == null ? work.get() : CompletableFuture.failedFuture(refusal);
+                });
     }
 
     private WriterMarks in(Shard shard, String name) {
         return new WriterMarks(shard, catalog, name);
     }
 
-    /** The home shard goes first, so that of two rivals only one goes on, and so that a name is listed if any shard has it. */
     private CompletableFuture<WriterFound> open(OpenWriter open) {
-        require(open.epoch() >= 0 && open.epoch() < Long.MAX_VALUE / 2, "That is no epoch.");
-        return catalog.refresh().thenCompose(fresh -> {
-            int home = homeOf(open.name());
-            Bid bid = new Bid(open.epoch(), open.nonce(), catalog.recoveries().size(), history());
-            ShardMap map = catalog.shardMap();
-            IntFunction<ToShard<NameHeld>> claim = shard -> {
-                ShardRange range = map.range(shard);
-                return new ClaimName(
-                        shard,
-                        open.name(),
-                        bid,
-                        range == null ? 0 : range.from(),
-                        range == null ? 0 : range.to(),
-                        map.isOpen(shard));
-            };
-            return leaders.call(claim.apply(home))
-                    .thenCompose(atHome -> atHome.epoch() != bid.epoch()
-                            ? completedFuture(outbidBy(atHome.epoch()))
-                            : askAll(besides(home, map.now().shards()), claim)
-                                    .thenCompose(others ->
-                                            catalog.refresh().thenApply(after -> judge(bid, map, atHome, others))));
-        });
+        return new NameOpening(catalog, leaders, open, homeOf(open.name())).run();
     }
 
-    private WriterFound judge(Bid bid, ShardMap map, NameHeld atHome, List<NameHeld> others) {
-        long highest = others.stream().mapToLong(NameHeld::epoch).max().orElse(bid.epoch());
-        if (highest != bid.epoch()) {
-            return outbidBy(highest);
+    /** An older library would take a gap's changes for saved. */
+    private static WriterFound requireUnderstood(WriterFound found, Link link) {
+        if (NeededVersion.of(found) > requireNonNull(link.remote()).version()) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "A recovery has lost changes of this writer that cannot be saved again. Use a newer library, or accept the loss over HTTP.");
         }
-        // The marks may be from before a loss or a move that came meanwhile.
-        return history() == bid.history() && map.version() == catalog.shardMap().version()
-                ? found(atHome, others)
-                : outbidBy(bid.epoch() + 1);
+        return found;
     }
 
     private CompletableFuture<WriterFound> resume(ResumeWriter resume) {
@@ -128,22 +160,7 @@ public final class WriterNames {
         List<Integer> open = catalog.shardMap().now().shards();
         IntStream others = besides(home, open).filter(Set.copyOf(resume.shards())::contains);
         IntFunction<ToShard<NameHeld>> read = shard -> new ReadName(shard, resume.name(), resume.epoch());
-        return askAll(others, read).thenCombine(leaders.call(read.apply(home)), (held, atHome) -> found(atHome, held));
-    }
-
-    private WriterFound found(NameHeld atHome, List<NameHeld> others) {
-        List<NameHeld> all = Stream.concat(Stream.of(atHome), others.stream()).toList();
-        int history = history();
-        List<NameHeld> witnesses = atHome.checkpoint() != null ? List.of(atHome) : all;
-        return new WriterFound(
-                atHome.epoch(),
-                witnesses.stream().anyMatch(held -> held.history() != history),
-                atHome.checkpoint(),
-                all.stream().map(NameHeld::marks).toList());
-    }
-
-    private static WriterFound outbidBy(long epoch) {
-        return new WriterFound(epoch, false, null, List.of());
+        return askAll(others, read).thenCombine(leaders.call(read.apply(home)), (held, atHome) -> NameOpening.found(atHome, held, catalog));
     }
 
     private CompletableFuture<Done> save(SaveCheckpoint save) {
@@ -194,13 +211,5 @@ public final class WriterNames {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster has not formed yet.");
         }
         return catalog.foundingShards();
-    }
-
-    /** Returns a number that changes with each restore or forced recovery that may have lost changes. */
-    private int history() {
-        return catalog.recoveries().stream()
-                .filter(WriterMarks::mayLoseChanges)
-                .mapToInt(Catalog.Recovery::checksum)
-                .reduce(0, (sum, checksum) -> 31 * sum + checksum + 1);
     }
 }

@@ -3,6 +3,7 @@ package braid.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.protocol.NamedWriterProtocol.Gap;
 import braid.json.ChangeInput;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -126,6 +127,9 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int saved = 0;
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
+            for (Gap gap : found.gaps()) {
+                gap.requireOutside(table, partitions[line], position);
+            }
             if (!marksOf(marks, owners.shardOf(table, partitions[line])).haveSaved(table, partitions[line], position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;

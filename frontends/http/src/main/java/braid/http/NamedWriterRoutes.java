@@ -2,6 +2,7 @@ package braid.http;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
+import braid.server.Values;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
 import braid.protocol.NamedWriterProtocol.WriterFound;
@@ -23,9 +24,10 @@ final class NamedWriterRoutes {
     }
 
     private static void open(Exchange exchange, Site site) {
+        boolean acceptsLoss = exchange.parameter("accept_loss", Values::flag).orElse(false);
         exchange.reply(
                 OK,
-                NamedWriterProtocol.open(exchange.name(), site.loop.random().nextLong(), exchange.client()::call)
+                NamedWriterProtocol.open(exchange.name(), site.loop.random().nextLong(), acceptsLoss, exchange.client()::call)
                         .thenApply(NamedWriterRoutes::viewOf));
     }
 

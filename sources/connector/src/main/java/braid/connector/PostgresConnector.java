@@ -1,5 +1,6 @@
 package braid.connector;
 
+import braid.postgres.History;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -52,6 +53,11 @@ public final class PostgresConnector implements Connector {
     @Override
     public CompletableFuture<Void> reach(SourceSpec spec) {
         return check(spec, Capture::heldWalBytes);
+    }
+
+    @Override
+    public CompletableFuture<Void> requireUnread(SourceSpec spec) {
+        return check(spec, History::requireUnread);
     }
 
     @Override

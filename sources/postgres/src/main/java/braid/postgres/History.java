@@ -10,8 +10,31 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Begins a source's history in a database, and checks later that the database still continues it. */
-final class History {
+public final class History {
+    /** Longer than a source waits before it connects again. */
+    private static final String BETWEEN_LOOKS = "SELECT pg_sleep(0.7)";
+
     private History() {}
+
+    /** Throws if somebody reads the slot of a source that has stopped reading it. */
+    public static void requireUnread(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            requireUnread(database, source);
+            database.execute(BETWEEN_LOOKS);
+            requireUnread(database, source);
+        }
+    }
+
+    private static void requireUnread(Database database, SourceConfig source) throws SQLException {
+        int reader = Slot.find(database, source).map(Slot::readerPid).orElse(0);
+        if (reader != 0) {
+            throw new SourceException(
+                    SourceException.Kind.NOT_READY,
+                    ("Another cluster reads the slot %s, through the server's process %d, and would lose changes."
+                                    + " If this one is a rehearsal, drop the source with --leave-slot. Otherwise stop the other, and try again.")
+                            .formatted(source.slot(), reader));
+        }
+    }
 
     /**
      * Makes the publication and a new slot, and returns the first checkpoint, whose first survey starts the copies. Every

@@ -1,0 +1,109 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.local.ClusterPlan;
+import braid.model.ErrorCode;
+import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.DropWriter;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
+import braid.protocol.SourceProtocol.SourceState;
+import braid.wire.Bytes;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.PGReplicationStream;
+
+/** Only a source acts on its writer's name, and it takes no slot from another cluster. */
+@Timeout(180)
+final class SourceOwnershipTest extends SourceFixture {
+    private static final String ORDERS = "create table orders (id int primary key); insert into orders values (1)";
+
+    @Test
+    void nobodyElseOpensOrDropsASourcesName() throws Exception {
+        start(ClusterPlan.of(1));
+        sql(ORDERS);
+        add().succeeded();
+        awaitEqual("orders");
+        shell.run("source", "pause", "shop").succeeded();
+        sql("insert into orders values (2); delete from orders where id = 2");
+        long epoch = braid.await(braid.namedWriters().list()).get(0).epoch();
+
+        for (CompletableFuture<?> attempt : List.of(
+                braid.openNamedWriter("shop.shop"),
+                braid.namedWriters().drop("shop.shop"),
+                braid.call(new DropWriter("shop.shop", epoch)),
+                braid.call(new SaveCheckpoint("shop.shop", epoch, 0, new Checkpoint(Bytes.EMPTY, Bytes.EMPTY))))) {
+            assertThatThrownBy(attempt::join).hasMessageContaining("belongs to the source 'shop'");
+        }
+
+        braid.namedWriter("other.shop").close();
+        shell.run("source", "resume", "shop").succeeded();
+        catchUp("shop");
+        assertThat(changes("shop.public.orders")).hasSize(3);
+    }
+
+    @Test
+    void aSourceTakesNoNameThatIsInUseAndLeavesNoneBehind() throws Exception {
+        start(ClusterPlan.of(1));
+        sql(ORDERS);
+        braid.namedWriter("shop.shop").close();
+        add().failedWith(ErrorCode.ALREADY_EXISTS, "DELETE /v1/writers/shop.shop");
+
+        braid.await(braid.namedWriters().drop("shop.shop"));
+        add().succeeded();
+        awaitEqual("orders");
+        shell.run("source", "drop", "shop", "--force", "--leave-slot").succeeded();
+
+        assertThat(braid.await(braid.namedWriters().list())).isEmpty();
+    }
+
+    @Test
+    void aRestoredClusterLeavesASlotThatAnotherReads() throws Exception {
+        start(ClusterPlan.of(1));
+        sql(ORDERS);
+        add().succeeded();
+        awaitEqual("orders");
+        cluster.kill(0);
+        cluster.copyDisk(0);
+        cluster.restoreDisk(0);
+        cluster.nameRestore(0, "rehearsal");
+        await("an idle slot", () -> readers().isEmpty());
+
+        try (Connection live = DriverManager.getConnection(
+                postgres.url() + "&replication=database&assumeMinServerVersion=10&preferQueryMode=simple")) {
+            PGReplicationStream unused = live.unwrap(PGConnection.class)
+                    .getReplicationAPI()
+                    .replicationStream()
+                    .logical()
+                    .withSlotName("braid_shop")
+                    .withSlotOption("proto_version", 1)
+                    .withSlotOption("publication_names", "braid_shop")
+                    .start();
+            List<String> reader = readers();
+            cluster.start(0);
+            braid.abort();
+            connect();
+            cluster.awaitReady();
+            awaitState(SourceState.NEEDS_REPAIR);
+
+            shell.run("source", "repair", "shop").failedWith(ErrorCode.CONFLICT, "Another cluster reads the slot");
+            shell.run("source", "drop", "shop", "--force").failedWith(ErrorCode.CONFLICT, "--leave-slot");
+            assertThat(readers()).hasSize(1).isEqualTo(reader);
+        }
+
+        await("an idle slot", () -> readers().isEmpty());
+        assertThat(status().progress().state()).isEqualTo(SourceState.NEEDS_REPAIR);
+        shell.run("source", "repair", "shop").succeeded();
+        awaitEqual("orders");
+    }
+
+    private List<String> readers() throws Exception {
+        return postgres.query("select active_pid from pg_replication_slots where active");
+    }
+}
