@@ -19,7 +19,7 @@ final class NamedWriterRoutes {
 
     static void addTo(Routes routes, Site site) {
         routes.add(HttpMethod.GET, "/v1/writers", NamedWriterRoutes::list);
-        routes.add(HttpMethod.POST, "/v1/writers/{name}/open", exchange -> open(exchange, site));
+        routes.add(HttpMethod.POST, "/v1/writers/{name}/open", exchange -> open(exchange, site), "accept_loss");
         routes.add(HttpMethod.DELETE, "/v1/writers/{name}", NamedWriterRoutes::drop);
     }
 

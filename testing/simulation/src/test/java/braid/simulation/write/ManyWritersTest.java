@@ -2,6 +2,8 @@ package braid.simulation.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntFunction;
+import braid.model.Stamps;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -102,6 +104,33 @@ class ManyWritersTest extends Story {
         save("key");
 
         assertThat(remembered()).filteredOn(each -> !each).hasSize(2);
+    }
+
+    @Test
+    void aLibrarysRetryIsAnsweredAfterLargeWritersHaveTakenTheRoomForReceipts() {
+        table = cluster.createTable("wide", 2_000, "");
+        Batch distinct = loadOf(1, 200, i -> "key" + i);
+        List<Batch> alike = List.of(loadOf(2, 200, i -> "same" + i), loadOf(3, 200, i -> "same" + i));
+        long[] first = send(List.of(distinct)).get(0).sequences();
+        send(alike);
+        for (int session = 4; SimCluster.shardOn(leaderOf(0), 0).sessions().stampOfStripped(alike.get(1)) == Stamps.NONE && session < 300; session++) {
+            send(List.of(loadOf(session, 2_000, i -> "load" + i)));
+        }
+
+        Ack again = send(List.of(distinct)).get(0);
+        assertThat(again.failure()).isNull();
+        assertThat(again.sequences()).isEqualTo(first);
+        assertThat(send(alike)).allSatisfy(ack -> assertThat(ack.sequences()).hasSize(200).containsOnly(0));
+    }
+
+    private Batch loadOf(long session, int count, IntFunction<String> keys) {
+        ByteWriter changes = new ByteWriter();
+        for (int i = 0; i < count; i++) {
+            Bytes key = Bytes.utf8("other" + keys.apply(i));
+            changes.writeVarint(PartitionIds.of(table.id(), table.partitionOf(key)));
+            ChangeFormat.write(changes, key, Bytes.EMPTY, List.of());
+        }
+        return new Batch(0, session, SimCluster.shardOn(leaderOf(0), 0).closedStamp(), 1, 0, changes.view(), false);
     }
 
     /** Returns the refusals. */

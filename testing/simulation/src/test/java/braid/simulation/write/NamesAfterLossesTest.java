@@ -192,7 +192,7 @@ class NamesAfterLossesTest extends Story {
         stale.restart();
         pass(5);
         var admin = cluster.operator.admin();
-        assertThat(world.await(admin.previewRecovery().thenCompose(admin::recover)))
+        assertThat(world.await(admin.recover(world.await(admin.previewRecovery()))))
                 .isNotEmpty();
         lost.forEach(SimNode::restart);
         awaitHealth();
