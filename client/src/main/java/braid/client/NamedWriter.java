@@ -124,8 +124,8 @@ public final class NamedWriter implements AutoCloseable {
         SaveCheckpoint save =
                 new SaveCheckpoint(name, epoch(), ++checkpoints, new Checkpoint(at, Bytes.of(state.copy())));
         lastCheckpoint = orWhyEnded(CompletableFuture.allOf(flush(), lastCheckpoint)
-                .thenCompose(saved -> gate.submit(
-                        () -> Futures.retrying(nodes.loop, FOR_EVER, () -> ended == null, () -> spans.uncheckpointed.save(save, nodes))))
+                .thenCompose(saved -> gate.submit(() -> Futures.retrying(
+                        nodes.loop, FOR_EVER, () -> ended == null, () -> spans.uncheckpointed.save(save, nodes))))
                 .thenAccept(done -> {}));
         return lastCheckpoint.copy();
     }

@@ -1,6 +1,5 @@
 package braid.client;
 
-import java.util.function.Function;
 import braid.host.Loop;
 import braid.host.Network;
 import braid.link.Dispatcher;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows of, with at most one link to each. Owned by the loop. */
@@ -254,13 +254,15 @@ final class Nodes {
         Request<R> sent = request.delayedBy(loop.nowMicros() - (deadline - timeoutMicros));
         Futures.whenDone(
                 loop,
-                check.apply(link).thenCompose(passed -> route.hasAlternative() ? link.callUntilDoubted(sent) : link.call(sent)),
+                check.apply(link)
+                        .thenCompose(passed -> route.hasAlternative() ? link.callUntilDoubted(sent) : link.call(sent)),
                 reply -> result.complete(feeds.shareIn(reply)),
                 refusal -> {
                     BraidException answer = link.answers() || !refusal.isRetryable() ? refusal : lastAnswer;
                     if (refusal.isRetryable() && loop.nowMicros() < deadline) {
                         retryListener.accept(answer != null ? answer : refusal);
-                        loop.schedule(route.moveOn(refusal), () -> attempt(check, request, route, deadline, answer, result));
+                        loop.schedule(
+                                route.moveOn(refusal), () -> attempt(check, request, route, deadline, answer, result));
                     } else {
                         result.completeExceptionally(answer != null ? answer : refusal);
                     }

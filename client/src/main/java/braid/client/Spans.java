@@ -2,9 +2,9 @@ package braid.client;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.protocol.NamedWriterProtocol.Gap;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol;
+import braid.protocol.NamedWriterProtocol.Gap;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.protocol.NamedWriterProtocol.Span;

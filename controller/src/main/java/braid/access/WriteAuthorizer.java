@@ -1,6 +1,5 @@
 package braid.access;
 
-import braid.source.Source;
 import braid.catalog.Catalog;
 import braid.catalog.DroppedTables;
 import braid.link.Link;
@@ -21,6 +20,7 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
+import braid.source.Source;
 import braid.wire.ByteReader;
 import braid.wire.MalformedException;
 import braid.wire.Message;

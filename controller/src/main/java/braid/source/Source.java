@@ -1,6 +1,5 @@
 package braid.source;
 
-import java.util.function.Supplier;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.model.BraidException;
@@ -9,6 +8,7 @@ import braid.model.Right;
 import braid.model.Token;
 import braid.protocol.SourceProtocol.SourceSpec;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

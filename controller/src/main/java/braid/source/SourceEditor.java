@@ -2,20 +2,17 @@ package braid.source;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.jspecify.annotations.Nullable;
-import braid.model.Token;
-import braid.link.Versions;
-import braid.link.LinkProtocol.Hello;
 import braid.catalog.AdoptedVersion;
-import braid.shard.session.WriterNames;
-import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Versions;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Token;
 import braid.peer.NodeContext;
 import braid.protocol.SourceProtocol.AddSource;
 import braid.protocol.SourceProtocol.DropSource;
@@ -24,12 +21,15 @@ import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.SteerSource;
 import braid.protocol.SourceProtocol.Steering;
+import braid.shard.session.WriterNames;
 import braid.source.Source.Beginning;
 import braid.source.Source.Wish;
 import braid.source.SourceNodeProtocol.CheckNewSource;
 import braid.source.SourceNodeProtocol.ClaimSource;
+import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** On the catalog's leader: adds, pauses, resumes, repairs and drops sources. */
 public final class SourceEditor {
@@ -70,8 +70,8 @@ public final class SourceEditor {
 
     /** Without security a source of release 0.7.0 shows no token, and so looks like any client of that release. */
     private @Nullable BraidException refusalOfWriter(Hello client, String name) {
-        boolean mayBeAnOldSource = client.token().isEmpty()
-                && Math.max(client.version(), AdoptedVersion.in(catalog)) == Versions.FIRST;
+        boolean mayBeAnOldSource =
+                client.token().isEmpty() && Math.max(client.version(), AdoptedVersion.in(catalog)) == Versions.FIRST;
         return mayBeAnOldSource ? null : Source.refusalOfWriter(name, () -> Token.hashOf(client.token()), catalog);
     }
 
@@ -153,16 +153,18 @@ public final class SourceEditor {
         if (source.beginning().ticket() == repair.ticket()) {
             return completedFuture(null);
         }
-        return statuses.progressOf(source, false).thenAccept(progress -> {
-            if (progress.state() == SourceState.STARTING || progress.state() == SourceState.UNREACHABLE) {
-                throw new BraidException(ErrorCode.BUSY, "Source '" + source.name() + "' is starting.", 100);
-            } else if (progress.state() != SourceState.NEEDS_REPAIR) {
-                throw new BraidException(
-                        ErrorCode.CONFLICT,
-                        "Source '%s' has not asked for a repair. To copy tables again, use 'braid source backfill'."
-                                .formatted(source.name()));
-            }
-        }).thenCompose(needed -> requireNoOtherReader(source));
+        return statuses.progressOf(source, false)
+                .thenAccept(progress -> {
+                    if (progress.state() == SourceState.STARTING || progress.state() == SourceState.UNREACHABLE) {
+                        throw new BraidException(ErrorCode.BUSY, "Source '" + source.name() + "' is starting.", 100);
+                    } else if (progress.state() != SourceState.NEEDS_REPAIR) {
+                        throw new BraidException(
+                                ErrorCode.CONFLICT,
+                                "Source '%s' has not asked for a repair. To copy tables again, use 'braid source backfill'."
+                                        .formatted(source.name()));
+                    }
+                })
+                .thenCompose(needed -> requireNoOtherReader(source));
     }
 
     /**
@@ -207,7 +209,10 @@ public final class SourceEditor {
 
     /** No run is left to do it. If it fails, the next add says how to. */
     private CompletableFuture<Done> tryToForgetName(Source dropped) {
-        return Futures.retrying(context.loop(), FORGET_MICROS, () -> names.forget(dropped.spec().writerName(), draw()))
+        return Futures.retrying(
+                        context.loop(),
+                        FORGET_MICROS,
+                        () -> names.forget(dropped.spec().writerName(), draw()))
                 .exceptionally(failure -> new Done());
     }
 

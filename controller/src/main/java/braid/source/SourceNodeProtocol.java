@@ -1,12 +1,12 @@
 package braid.source;
 
-import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;

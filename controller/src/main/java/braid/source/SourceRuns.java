@@ -3,7 +3,6 @@ package braid.source;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -16,6 +15,7 @@ import braid.source.SourceNodeProtocol.BackfillRun;
 import braid.source.SourceNodeProtocol.CheckNewSource;
 import braid.source.SourceNodeProtocol.ClaimSource;
 import braid.source.SourceNodeProtocol.ReachDatabase;
+import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -2,8 +2,6 @@ package braid.protocol;
 
 import static braid.protocol.Arguments.require;
 
-import java.util.HexFormat;
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -12,9 +10,11 @@ import braid.model.Limits;
 import braid.model.Table;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -46,7 +46,13 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * @param origin the shard that saved them. A shard that took over slots also keeps the marks of their former shards.
      * @param life of the name, from an opening to a drop. Only shards know it, and it is 0 if the name is from release 0.7.0.
      */
-    public record Mark(int origin, long fromSlot, long toSlot, Bytes position, int newestTable, @Since(9) long life) {
+    public record Mark(
+            int origin,
+            long fromSlot,
+            long toSlot,
+            Bytes position,
+            int newestTable,
+            @Since(9) long life) {
         public Mark(int origin, long fromSlot, long toSlot, Bytes position, int newestTable) {
             this(origin, fromSlot, toSlot, position, newestTable, 0);
         }
@@ -142,7 +148,8 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * @param acceptsLoss whether the name's gaps are to count as saved from now on
      */
     @Tag(1540)
-    public record OpenWriter(String name, long epoch, long nonce, @Since(9) boolean acceptsLoss) implements Request<WriterFound> {
+    public record OpenWriter(
+            String name, long epoch, long nonce, @Since(9) boolean acceptsLoss) implements Request<WriterFound> {
         public OpenWriter(String name, long epoch, long nonce) {
             this(name, epoch, nonce, false);
         }
@@ -157,7 +164,11 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      */
     @Tag(1541)
     public record WriterFound(
-            long epoch, boolean lostHistory, @Nullable Checkpoint checkpoint, List<ShardMarks> shards, @Since(9) List<Gap> gaps)
+            long epoch,
+            boolean lostHistory,
+            @Nullable Checkpoint checkpoint,
+            List<ShardMarks> shards,
+            @Since(9) List<Gap> gaps)
             implements Message {}
 
     /** Asks for the checkpoint and some shards' marks, for a sender that keeps nothing but the epoch. */

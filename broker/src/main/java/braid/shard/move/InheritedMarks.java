@@ -2,13 +2,13 @@ package braid.shard.move;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.shard.session.WriterNameProtocol.Life;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.session.WriterMarks;
 import braid.shard.session.WriterMarks.Claim;
+import braid.shard.session.WriterNameProtocol.Life;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.ArrayList;
@@ -52,8 +52,10 @@ final class InheritedMarks implements Inheritance.Part {
                             Comparator.comparingLong(Mark::life)
                                     .thenComparing(Mark::position, NamedWriterProtocol::compare)));
         }
-        List<Claim> claims = values.stream().map(value -> Records.decode(Claim.class, value)).toList();
-        Claim latest = Collections.max(claims, Comparator.comparingLong(claim -> claim.bid().epoch()));
+        List<Claim> claims =
+                values.stream().map(value -> Records.decode(Claim.class, value)).toList();
+        Claim latest = Collections.max(
+                claims, Comparator.comparingLong(claim -> claim.bid().epoch()));
         Claim ofLatestLife = Collections.max(claims, Comparator.comparingLong(claim -> Life.idOf(claim.life())));
         return Records.encode(Claim.class, latest.in(ofLatestLife.life(), null));
     }

@@ -49,9 +49,8 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
 
     /** No change is saved before every shard has the life. So a shard that lacks it has dropped it, unless it has gone back itself. */
     private boolean wasDropped(@Nullable Life life, List<NameHeld> all) {
-        List<Recovery> since = recoveries.stream()
-                .skip(life == null ? 0 : life.recoveries())
-                .toList();
+        List<Recovery> since =
+                recoveries.stream().skip(life == null ? 0 : life.recoveries()).toList();
         Life atHome = all.get(0).life();
         int home = all.get(0).marks().shard();
         boolean homeHasOutlivedIt = life != null
@@ -63,7 +62,8 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
                 || all.stream()
                         .filter(held -> Life.idOf(held.life()) == Life.NONE)
                         .anyMatch(held -> since.stream()
-                                .noneMatch(recovery -> bearsOn(recovery, held.marks().shard())));
+                                .noneMatch(recovery ->
+                                        bearsOn(recovery, held.marks().shard())));
     }
 
     /** A shard has its registers from those before it, and the slots of one that has left the map are not known. */

@@ -48,7 +48,8 @@ final class NameOpening {
         this.home = home;
         this.map = catalog.shardMap();
         this.losses = new NameLosses(catalog.recoveries(), catalog.recoveriesOfChanges(), map);
-        this.bid = new Bid(request.epoch(), request.nonce(), catalog.recoveries().size(), historyIn(catalog));
+        this.bid =
+                new Bid(request.epoch(), request.nonce(), catalog.recoveries().size(), historyIn(catalog));
     }
 
     static WriterFound found(NameHeld atHome, List<NameHeld> others, Catalog catalog) {
@@ -71,10 +72,10 @@ final class NameOpening {
 
     private CompletableFuture<WriterFound> claimOthers(List<NameHeld> atHome) {
         leaders.requireRoom();
-        Stream<CompletableFuture<NameHeld>> others = map.now().shards().stream()
-                .filter(shard -> shard != home)
-                .map(shard -> leaders.call(claimOf(shard)));
-        return Futures.all(Stream.concat(Stream.of(completedFuture(atHome.get(0))), others).toList())
+        Stream<CompletableFuture<NameHeld>> others =
+                map.now().shards().stream().filter(shard -> shard != home).map(shard -> leaders.call(claimOf(shard)));
+        return Futures.all(Stream.concat(Stream.of(completedFuture(atHome.get(0))), others)
+                        .toList())
                 .thenCompose(all -> ifStillRight(all, this::settle));
     }
 
@@ -106,7 +107,8 @@ final class NameOpening {
         } else if (request.acceptsLoss()) {
             return completedFuture(new Gaps(bid.history(), List.of()));
         }
-        Gaps known = Life.idOf(all.get(0).life()) == Life.idOf(life) ? all.get(0).gaps() : null;
+        Gaps known =
+                Life.idOf(all.get(0).life()) == Life.idOf(life) ? all.get(0).gaps() : null;
         List<ShardRange> ended = losses.endedThatLostSince(known, life);
         return Futures.all(ended.stream()
                         .map(range -> leaders.call(new ReadEndedName(range.shard(), request.name())))
@@ -127,11 +129,13 @@ final class NameOpening {
     /** The answers may be from before a loss or a move that came meanwhile. */
     private CompletableFuture<WriterFound> ifStillRight(
             List<NameHeld> all, Function<List<NameHeld>, CompletableFuture<WriterFound>> next) {
-        return unlessOutbid(all, held -> catalog.refresh()
-                .thenCompose(fresh -> historyIn(catalog) == bid.history()
-                                && map.version() == catalog.shardMap().version()
-                        ? next.apply(held)
-                        : outbidBy(bid.epoch() + 1)));
+        return unlessOutbid(
+                all,
+                held -> catalog.refresh()
+                        .thenCompose(fresh -> historyIn(catalog) == bid.history()
+                                        && map.version() == catalog.shardMap().version()
+                                ? next.apply(held)
+                                : outbidBy(bid.epoch() + 1)));
     }
 
     private CompletableFuture<WriterFound> unlessOutbid(

@@ -261,9 +261,7 @@ public final class ProducerStates {
         boolean isStripped = receipt != null
                 && receipt.sequences.length == 0
                 && receipt.checksum == batch.changes().checksum();
-        return receipt != null && isStripped && !Batch.isPermanent(batch.session())
-                ? receipt.stamp
-                : Stamps.NONE;
+        return receipt != null && isStripped && !Batch.isPermanent(batch.session()) ? receipt.stamp : Stamps.NONE;
     }
 
     /**

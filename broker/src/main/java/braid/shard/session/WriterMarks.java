@@ -3,11 +3,6 @@ package braid.shard.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Predicate;
-import braid.shard.session.WriterNameProtocol.SettleName;
-import braid.shard.session.WriterNameProtocol.Gaps;
-import braid.shard.session.WriterNameProtocol.Life;
-import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -28,12 +23,17 @@ import braid.shard.Shard;
 import braid.shard.loss.LossJudge;
 import braid.shard.session.WriterNameProtocol.Bid;
 import braid.shard.session.WriterNameProtocol.ClaimName;
+import braid.shard.session.WriterNameProtocol.Gaps;
+import braid.shard.session.WriterNameProtocol.Life;
 import braid.shard.session.WriterNameProtocol.NameHeld;
+import braid.shard.session.WriterNameProtocol.SettleName;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import braid.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,15 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
      * @param fromSlot where the shard's slots begin
      * @param drops how many partitions had been dropped with their tables
      */
-    public record Claim(Bid bid, long since, int firstHistory, long fromSlot, long toSlot, long drops, @Since(9) @Nullable Life life, @Since(9) @Nullable Gaps gaps) {
+    public record Claim(
+            Bid bid,
+            long since,
+            int firstHistory,
+            long fromSlot,
+            long toSlot,
+            long drops,
+            @Since(9) @Nullable Life life,
+            @Since(9) @Nullable Gaps gaps) {
         public Claim over(long from, long to) {
             return new Claim(bid, since, firstHistory, from, to, drops, life, null);
         }
@@ -188,7 +196,8 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             throw NamedWriterProtocol.fenced(name);
         }
         List<Put> puts = new ArrayList<>();
-        puts.add(replacingClaim(claim != null && keepsClaim ? Records.encode(Claim.class, claim.in(noLife(), null)) : null));
+        puts.add(replacingClaim(
+                claim != null && keepsClaim ? Records.encode(Claim.class, claim.in(noLife(), null)) : null));
         puts.add(new Put(CHECKPOINTS + name, Put.ANY, null));
         puts.addAll(removingMarks(mark -> true));
         return update(puts);
@@ -272,7 +281,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                 claim.toSlot,
                 span.through(),
                 Math.max(span.newestTable(), marks().newestTable()),
- Life.idOf(claim.life));
+                Life.idOf(claim.life));
         return new Put(markKey(shard.id()), Put.ANY, Records.encode(Mark.class, mark));
     }
 

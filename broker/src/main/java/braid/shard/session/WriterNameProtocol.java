@@ -1,14 +1,14 @@
 package braid.shard.session;
 
-import braid.protocol.NamedWriterProtocol.Gap;
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.peer.ToShard;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.Gap;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.protocol.NamedWriterProtocol.WriterList;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -61,7 +61,14 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
      */
     @Tag(1556)
     public record NameHeld(
-            long epoch, int history, @Nullable Checkpoint checkpoint, ShardMarks marks, @Since(9) @Nullable Life life, @Since(9) @Nullable Gaps gaps, @Since(9) long closed) implements Message {
+            long epoch,
+            int history,
+            @Nullable Checkpoint checkpoint,
+            ShardMarks marks,
+            @Since(9) @Nullable Life life,
+            @Since(9) @Nullable Gaps gaps,
+            @Since(9) long closed)
+            implements Message {
         static NameHeld outbidBy(long epoch) {
             return new NameHeld(epoch, 0, null, new ShardMarks(0, List.of()), null, null, 0);
         }
@@ -82,7 +89,8 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
     /** Follows a {@link ClaimName}, and gives the claim its life and gaps. The shard forgets what it has of other lives. */
     @Since(9)
     @Tag(2100)
-    public record SettleName(ClaimName claim, @Nullable Life life, @Nullable Gaps gaps) implements ToShard<NameHeld> {
+    public record SettleName(
+            ClaimName claim, @Nullable Life life, @Nullable Gaps gaps) implements ToShard<NameHeld> {
         @Override
         public int shard() {
             return claim.shard;

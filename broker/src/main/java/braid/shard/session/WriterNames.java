@@ -2,25 +2,17 @@ package braid.shard.session;
 
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.link.LinkProtocol.Hello;
-import braid.link.LinkProtocol;
-import braid.shard.session.WriterNameProtocol.ReadEndedName;
-import braid.shard.session.WriterNameProtocol.SettleName;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import braid.wire.NeededVersion;
-import braid.link.Link;
 import braid.catalog.Catalog;
 import braid.link.Futures;
+import braid.link.Link;
+import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Done;
+import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
-import braid.model.ShardMap;
-import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
@@ -37,21 +29,24 @@ import braid.protocol.NamedWriterProtocol.WriterList;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.Shards;
-import braid.shard.session.WriterNameProtocol.Bid;
 import braid.shard.session.WriterNameProtocol.ClaimName;
 import braid.shard.session.WriterNameProtocol.ListNames;
 import braid.shard.session.WriterNameProtocol.NameHeld;
+import braid.shard.session.WriterNameProtocol.ReadEndedName;
 import braid.shard.session.WriterNameProtocol.ReadName;
 import braid.shard.session.WriterNameProtocol.ReleaseName;
+import braid.shard.session.WriterNameProtocol.SettleName;
 import braid.shard.session.WriterNameProtocol.StoreCheckpoint;
 import braid.wire.Message;
+import braid.wire.NeededVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers clients' requests about named writers, on any node, by asking the shards. It keeps nothing. */
 public final class WriterNames {
@@ -74,28 +69,32 @@ public final class WriterNames {
     public void serve(Shards shards) {
         NodeContext context = shards.context;
         context.dispatcher()
-                .serve(OpenWriter.class, (link, open) -> catalog.refresh()
-                        .thenCompose(fresh -> ifAllowed(link, open.name(), () -> open(open)))
-                        .thenApply(found -> requireUnderstood(found, link)));
+                .serve(
+                        OpenWriter.class,
+                        (link, open) -> catalog.refresh()
+                                .thenCompose(fresh -> ifAllowed(link, open.name(), () -> open(open)))
+                                .thenApply(found -> requireUnderstood(found, link)));
         context.dispatcher()
-                .serve(ResumeWriter.class, (link, resume) -> ifAllowed(link, resume.name(), () -> resume(resume)).thenApply(found -> requireUnderstood(found, link)));
+                .serve(
+                        ResumeWriter.class,
+                        (link, resume) -> ifAllowed(link, resume.name(), () -> resume(resume))
+                                .thenApply(found -> requireUnderstood(found, link)));
         context.dispatcher()
                 .serve(SaveCheckpoint.class, (link, save) -> ifAllowed(link, save.name(), () -> save(save)));
-        context.dispatcher()
-                .serve(DropWriter.class, (link, drop) -> ifAllowed(link, drop.name(), () -> drop(drop)));
+        context.dispatcher().serve(DropWriter.class, (link, drop) -> ifAllowed(link, drop.name(), () -> drop(drop)));
         context.dispatcher().serve(ListWriters.class, (link, list) -> list());
 
+        shards.serve(ClaimName.class, (shard, claim) -> in(shard, claim.name()).claim(claim));
         shards.serve(
-                ClaimName.class, (shard, claim) -> in(shard, claim.name()).claim(claim));
-        shards.serve(SettleName.class, (shard, settle) -> in(shard, settle.claim().name()).settle(settle));
-        shards.serve(ReadEndedName.class, (shard, read) -> in(shard, read.name()).readEnded());
+                SettleName.class,
+                (shard, settle) -> in(shard, settle.claim().name()).settle(settle));
         shards.serve(
-                ReadName.class, (shard, read) -> in(shard, read.name()).resume(read.epoch()));
+                ReadEndedName.class, (shard, read) -> in(shard, read.name()).readEnded());
+        shards.serve(ReadName.class, (shard, read) -> in(shard, read.name()).resume(read.epoch()));
         shards.serve(
                 StoreCheckpoint.class,
-                (shard, store) -> in(shard, store.request().name())
-                        .save(store.request())
-                        .thenApply(stamp -> new Done()));
+                (shard, store) ->
+                        in(shard, store.request().name()).save(store.request()).thenApply(stamp -> new Done()));
         shards.serve(
                 ReleaseName.class,
                 (shard, release) -> in(shard, release.name())
@@ -113,13 +112,19 @@ public final class WriterNames {
 
     public CompletableFuture<Boolean> isInUse(String name) {
         return leaders.call(new ListNames(homeOf(name)))
-                .thenApply(list -> list.writers().stream().anyMatch(writer -> writer.name().equals(name)));
+                .thenApply(list ->
+                        list.writers().stream().anyMatch(writer -> writer.name().equals(name)));
     }
 
     /** Drops a name, unless it is reserved or is opened again meanwhile. */
     public CompletableFuture<Done> forget(String name, long nonce) {
-        return NamedWriterProtocol.open(name, nonce, false, open -> catalog.refresh()
-                        .thenCompose(fresh -> ifAllowed(Hello.of(0, LinkProtocol.CLIENT, ""), name, () -> open(open))))
+        return NamedWriterProtocol.open(
+                        name,
+                        nonce,
+                        false,
+                        open -> catalog.refresh()
+                                .thenCompose(fresh ->
+                                        ifAllowed(Hello.of(0, LinkProtocol.CLIENT, ""), name, () -> open(open))))
                 .thenCompose(found -> drop(new DropWriter(name, found.epoch())));
     }
 
@@ -160,7 +165,9 @@ public final class WriterNames {
         List<Integer> open = catalog.shardMap().now().shards();
         IntStream others = besides(home, open).filter(Set.copyOf(resume.shards())::contains);
         IntFunction<ToShard<NameHeld>> read = shard -> new ReadName(shard, resume.name(), resume.epoch());
-        return askAll(others, read).thenCombine(leaders.call(read.apply(home)), (held, atHome) -> NameOpening.found(atHome, held, catalog));
+        return askAll(others, read)
+                .thenCombine(
+                        leaders.call(read.apply(home)), (held, atHome) -> NameOpening.found(atHome, held, catalog));
     }
 
     private CompletableFuture<Done> save(SaveCheckpoint save) {

@@ -3,7 +3,6 @@ package braid.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.protocol.NamedWriterProtocol.Gap;
 import braid.json.ChangeInput;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -14,6 +13,7 @@ import braid.model.Owners;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.Gap;
 import braid.protocol.NamedWriterProtocol.ResumeWriter;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.ShardMarks;

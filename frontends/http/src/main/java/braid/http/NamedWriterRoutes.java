@@ -2,11 +2,11 @@ package braid.http;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
-import braid.server.Values;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
 import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
+import braid.server.Values;
 import braid.wire.Bytes;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Base64;
@@ -27,7 +27,8 @@ final class NamedWriterRoutes {
         boolean acceptsLoss = exchange.parameter("accept_loss", Values::flag).orElse(false);
         exchange.reply(
                 OK,
-                NamedWriterProtocol.open(exchange.name(), site.loop.random().nextLong(), acceptsLoss, exchange.client()::call)
+                NamedWriterProtocol.open(
+                                exchange.name(), site.loop.random().nextLong(), acceptsLoss, exchange.client()::call)
                         .thenApply(NamedWriterRoutes::viewOf));
     }
 

@@ -65,8 +65,7 @@ public final class Server implements AutoCloseable {
                 .withSpareCores();
         this.data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
-        this.sourceClients =
-                new SourceClients(FrontendContext.nodeAddressIn(file), this::newLoopForSources);
+        this.sourceClients = new SourceClients(FrontendContext.nodeAddressIn(file), this::newLoopForSources);
     }
 
     /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */

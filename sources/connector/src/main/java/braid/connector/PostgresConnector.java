@@ -1,11 +1,11 @@
 package braid.connector;
 
-import braid.postgres.History;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
 import braid.postgres.DatabaseUrl;
+import braid.postgres.History;
 import braid.postgres.Password;
 import braid.postgres.SourceCheck;
 import braid.postgres.SourceConfig;

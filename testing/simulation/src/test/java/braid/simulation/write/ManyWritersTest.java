@@ -2,8 +2,6 @@ package braid.simulation.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.IntFunction;
-import braid.model.Stamps;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -12,6 +10,7 @@ import braid.link.Links;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
+import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -26,6 +25,7 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,14 +113,18 @@ class ManyWritersTest extends Story {
         List<Batch> alike = List.of(loadOf(2, 200, i -> "same" + i), loadOf(3, 200, i -> "same" + i));
         long[] first = send(List.of(distinct)).get(0).sequences();
         send(alike);
-        for (int session = 4; SimCluster.shardOn(leaderOf(0), 0).sessions().stampOfStripped(alike.get(1)) == Stamps.NONE && session < 300; session++) {
+        for (int session = 4;
+                SimCluster.shardOn(leaderOf(0), 0).sessions().stampOfStripped(alike.get(1)) == Stamps.NONE
+                        && session < 300;
+                session++) {
             send(List.of(loadOf(session, 2_000, i -> "load" + i)));
         }
 
         Ack again = send(List.of(distinct)).get(0);
         assertThat(again.failure()).isNull();
         assertThat(again.sequences()).isEqualTo(first);
-        assertThat(send(alike)).allSatisfy(ack -> assertThat(ack.sequences()).hasSize(200).containsOnly(0));
+        assertThat(send(alike))
+                .allSatisfy(ack -> assertThat(ack.sequences()).hasSize(200).containsOnly(0));
     }
 
     private Batch loadOf(long session, int count, IntFunction<String> keys) {

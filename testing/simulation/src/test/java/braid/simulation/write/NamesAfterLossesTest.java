@@ -112,7 +112,8 @@ class NamesAfterLossesTest extends Story {
         }
         recoverShardOneFrom(stale);
         List<Integer> left = saved("new");
-        int firstLost = IntStream.range(0, 30).filter(i -> !left.contains(i)).min().orElseThrow();
+        int firstLost =
+                IntStream.range(0, 30).filter(i -> !left.contains(i)).min().orElseThrow();
 
         copyAndCheckpoint("new", 0, firstLost);
         assertThatThrownBy(() -> copy(open(), "new", firstLost, 50))
