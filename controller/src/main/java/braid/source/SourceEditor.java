@@ -2,6 +2,7 @@ package braid.source;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.wire.NeededVersion;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.link.Futures;
@@ -176,7 +177,7 @@ public final class SourceEditor {
             return completedFuture(null);
         }
         RequireUnreadSlot check = new RequireUnreadSlot(source.spec());
-        return AdoptedVersion.in(catalog) < RequireUnreadSlot.VERSION
+        return AdoptedVersion.in(catalog) < NeededVersion.of(check)
                 ? runs.answer(check)
                 : context.peers().call(source.node(), check);
     }

@@ -22,11 +22,9 @@ public final class SourceNodeProtocol implements Vocabulary.Protocol {
     record ReachDatabase(SourceSpec spec) implements Request<Done> {}
 
     /** See {@link Connector#requireUnread}. */
-    @Since(RequireUnreadSlot.VERSION)
+    @Since(9)
     @Tag(2110)
-    record RequireUnreadSlot(SourceSpec spec) implements Request<Done> {
-        static final int VERSION = 9;
-    }
+    record RequireUnreadSlot(SourceSpec spec) implements Request<Done> {}
 
     /** A node that does not run this revision yet answers that it is starting. */
     @Tag(1592)

@@ -3,7 +3,7 @@
  * node, whose {@link braid.source.Connector} runs it. A wrong guess about a node only costs time, since each run of a
  * source is a named writer that fences the runs before it.
  *
- * <p>May use: protocol, catalog, metadata, peer.
+ * <p>May use: protocol, catalog, metadata, peer, shard.session.
  */
 @NullMarked
 package braid.source;

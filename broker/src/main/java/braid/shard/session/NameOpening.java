@@ -80,7 +80,7 @@ final class NameOpening {
     }
 
     private CompletableFuture<WriterFound> settle(List<NameHeld> all) {
-        if (AdoptedVersion.in(catalog) < WriterMarks.LIVES_VERSION
+        if (!Life.existsIn(AdoptedVersion.in(catalog))
                 && all.stream().allMatch(held -> held.life() == null)) {
             return finish(all);
         }

@@ -47,9 +47,6 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
 
     public static final String MARKS = PREFIX + "mark/";
 
-    /** The version from which names have lives and gaps. */
-    static final int LIVES_VERSION = 9;
-
     private static final int MOVE_MILLIS = 20;
 
     /**
@@ -138,7 +135,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             return completedFuture(
                     NameHeld.outbidBy(Math.max(request.claim().bid().epoch() + 1, shard.nextStamp())));
         }
-        if (shard.registers().version() < LIVES_VERSION) {
+        if (!Life.existsIn(shard.registers().version())) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " is being upgraded.", MOVE_MILLIS);
         }
         long life = Life.idOf(request.life());
@@ -256,7 +253,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     private @Nullable Life noLife() {
-        return shard.registers().version() < LIVES_VERSION ? null : new Life(Life.NONE, shard.closedStamp(), 0, 0);
+        return !Life.existsIn(shard.registers().version()) ? null : new Life(Life.NONE, shard.closedStamp(), 0, 0);
     }
 
     /** Returns all marks of the name to which one belongs. */

@@ -1,5 +1,6 @@
 package braid.shard.session;
 
+import braid.wire.NeededVersion;
 import braid.link.LinkProtocol.Done;
 import braid.peer.ToShard;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -34,6 +35,10 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
      */
     public record Life(long id, long stamp, int recoveries, int lastShard) {
         static final long NONE = -1;
+
+        static boolean existsIn(int version) {
+            return version >= NeededVersion.declaredOn(SettleName.class);
+        }
 
         public static long idOf(@Nullable Life life) {
             return life == null ? 0 : life.id;
