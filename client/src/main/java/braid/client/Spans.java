@@ -36,7 +36,11 @@ final class Spans {
         this.marks = found.shards();
         this.gaps = found.gaps();
         marks.forEach(shard -> lastSpans.put(shard.shard(), new Span(name, epoch, Bytes.EMPTY, shard.own(), -1)));
-        this.highestMark = marks.stream()
+        this.highestMark = highestMarkIn(found);
+    }
+
+    static Bytes highestMarkIn(WriterFound found) {
+        return found.shards().stream()
                 .flatMap(shard -> shard.marks().stream())
                 .map(Mark::position)
                 .max(NamedWriterProtocol::compare)
