@@ -2,7 +2,6 @@ package braid.source;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.wire.NeededVersion;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.link.Futures;
@@ -28,6 +27,7 @@ import braid.source.Source.Wish;
 import braid.source.SourceNodeProtocol.CheckNewSource;
 import braid.source.SourceNodeProtocol.ClaimSource;
 import braid.source.SourceNodeProtocol.RequireUnreadSlot;
+import braid.wire.NeededVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -80,8 +80,7 @@ final class NameOpening {
     }
 
     private CompletableFuture<WriterFound> settle(List<NameHeld> all) {
-        if (!Life.existsIn(AdoptedVersion.in(catalog))
-                && all.stream().allMatch(held -> held.life() == null)) {
+        if (!Life.existsIn(AdoptedVersion.in(catalog)) && all.stream().allMatch(held -> held.life() == null)) {
             return finish(all);
         }
         Life life = losses.lifeOf(all, bid);

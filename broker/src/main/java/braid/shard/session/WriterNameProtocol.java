@@ -1,6 +1,5 @@
 package braid.shard.session;
 
-import braid.wire.NeededVersion;
 import braid.link.LinkProtocol.Done;
 import braid.peer.ToShard;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -9,6 +8,7 @@ import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.protocol.NamedWriterProtocol.WriterList;
 import braid.wire.Message;
+import braid.wire.NeededVersion;
 import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
