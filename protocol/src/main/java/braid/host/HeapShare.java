@@ -41,6 +41,9 @@ public enum HeapShare {
     /** Each of these: the changes that are being compacted, the keys that workers compare, and the places of snapshots' readers. */
     LATEST_VALUES(16, 256),
 
+    /** What all sources have read from their databases, and not saved yet. */
+    SOURCES(4, 1024),
+
     INTAKE(32, 256),
     PINNED_INTAKES(32, 256),
     /** Batches that a proxy holds for a full link. */

@@ -150,7 +150,7 @@ final class SourceRun implements Connector.Run {
         if (!sink.hasBegun()) {
             Capture.begin(config, sink, writer.epoch());
         }
-        Capture capture = new Capture(config, sink);
+        Capture capture = new Capture(config, sink, shared.memory());
         status.onCapturing(capture);
         try {
             capture.run();

@@ -30,6 +30,7 @@ final class TableSink implements ChangeSink {
     private final Source source;
     private final SourceSpec spec;
     private final SharedBySources shared;
+    private final UnsavedWrites unsaved;
     private final Consumer<Checkpoint> onSaved;
     private final TargetTables targets;
     private final Positions positions;
@@ -51,6 +52,7 @@ final class TableSink implements ChangeSink {
         this.source = source;
         this.spec = source.spec();
         this.shared = shared;
+        this.unsaved = new UnsavedWrites(writer, shared.memory().writes());
         this.onSaved = onSaved;
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
@@ -107,6 +109,7 @@ final class TableSink implements ChangeSink {
                 }
             }
         }
+        unsaved.add(change.value().length);
     }
 
     @Override

@@ -25,12 +25,14 @@ public final class Capture {
 
     private final SourceConfig source;
     private final ChangeSink sink;
+    private final SourceMemory memory;
     private final Backfills backfills = new Backfills();
     private final FetchSizes fetchSizes = new FetchSizes();
     private volatile @Nullable String failure;
     private volatile long heldWalBytes;
 
-    public Capture(SourceConfig source, ChangeSink sink) {
+    public Capture(SourceConfig source, ChangeSink sink, SourceMemory memory) {
+        this.memory = memory;
         this.source = source;
         this.sink = sink;
     }
@@ -100,18 +102,33 @@ public final class Capture {
         try (Database catalog = Database.takeOver(source);
                 Database replication = Database.forReplication(source);
                 Database queries = Database.forQueries(source);
-                Rounds rounds = new Rounds(queries, source, fetchSizes)) {
+                Rounds rounds = new Rounds(queries, source, fetchSizes, memory.chunks())) {
             requireSoundServer(catalog, checkpoints);
-            SlotStream stream = new SlotStream(replication, catalog, source, checkpoints.saved());
             catalog.execute("SET idle_session_timeout = 0");
-            ChangeJson json = new ChangeJson(source, new ValueFormats(catalog));
-            Session session = new Session(stream, rounds, json, sink, handed, checkpoints, backfills);
-            failure = null;
-            while (!Thread.interrupted()) {
-                session.step(bytes -> heldWalBytes = bytes);
+            Checkpoint start = checkpoints.saved();
+            ValueFormats formats = new ValueFormats(catalog);
+            ChangeJson json = new ChangeJson(source, formats);
+            try (SlotStream stream = new SlotStream(replication, catalog, source, start, memory.messages());
+                    SlotWatch watch = new SlotWatch(
+                            catalog, replication, source, start, stream.serverPid(), bytes -> heldWalBytes = bytes);
+                    Session session = new Session(
+                            stream, rounds, json, formats, sink, handed, checkpoints, backfills, memory.notes())) {
+                failure = null;
+                follow(session, watch);
             }
-            throw new InterruptedException();
         }
+    }
+
+    private static void follow(Session session, SlotWatch watch) throws SQLException, InterruptedException {
+        try {
+            while (!Thread.interrupted()) {
+                session.step();
+            }
+        } catch (SQLException e) {
+            watch.throwIfFailed(); // If it has ended the stream, it knows why.
+            throw e;
+        }
+        throw new InterruptedException();
     }
 
     /** An earlier release may have followed this server, so its tables are copied once it has been updated. */

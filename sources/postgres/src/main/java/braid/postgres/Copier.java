@@ -18,25 +18,30 @@ import org.jspecify.annotations.Nullable;
  * Sends rows that are read by query, one chunk at a time, among the live changes. It copies whole tables, and rereads
  * single rows whose change lacked an unchanged large value. The tables and the two kinds of work take turns.
  */
-final class Copier {
+final class Copier implements AutoCloseable {
     /** Beyond this, a table is copied instead, which keeps the checkpoint small. */
     private static final int MOST_REREADS = 10_000;
 
     private final Output output;
     private final ChangeJson json;
     private final Visibility visibility;
+    private final Budget notes;
+    private final Tally rereadMemory;
     private final Map<String, Copy> copies = new LinkedHashMap<>();
     private final Map<String, Copy> unswept = new LinkedHashMap<>();
     private final Map<String, Set<List<String>>> rereads = new LinkedHashMap<>();
     private @Nullable Window window;
     private boolean copiedLast;
 
-    Copier(Checkpoint start, Output output, ChangeJson json, Visibility visibility) {
+    Copier(Checkpoint start, Output output, ChangeJson json, Visibility visibility, Budget notes) {
+        this.notes = notes;
+        this.rereadMemory = new Tally(notes);
         this.output = output;
         this.json = json;
         this.visibility = visibility;
         start.copies().forEach((table, copy) -> (copy.allRead() ? unswept : copies).put(table, copy));
-        start.rereads().forEach((table, keys) -> rereads.put(table, new LinkedHashSet<>(keys)));
+        Position now = new Position(start.generation(), start.lsn(), 0);
+        start.rereads().forEach((table, keys) -> keys.forEach(key -> wantReread(table, key, now)));
     }
 
     Map<String, Copy> copies() {
@@ -73,7 +78,7 @@ final class Copier {
     void forget(String table) {
         copies.remove(table);
         unswept.remove(table);
-        rereads.remove(table);
+        cancelRereads(table);
         windowOn(table).ifPresent(Window::spoil);
     }
 
@@ -94,14 +99,7 @@ final class Copier {
         } else {
             windowOn(table.id()).ifPresent(open -> open.onUpdatedInPart(key, row));
         }
-        Set<List<String>> waiting = rereads.computeIfAbsent(table.id(), id -> new LinkedHashSet<>());
-        waiting.add(key);
-        if (waiting.size() > MOST_REREADS) {
-            rereads.remove(table.id());
-            // A copy that is under way goes on, or steady updates would keep it from ever ending.
-            (unswept.containsKey(table.id()) ? unswept : copies)
-                    .merge(table.id(), Copy.from(position), (running, fresh) -> running.andAgain());
-        }
+        wantReread(table.id(), key, position);
     }
 
     /** Chooses the next chunk, and starts to watch the live changes of its table. */
@@ -122,7 +120,7 @@ final class Copier {
             request =
                     new Chunk.Request(requireNonNull(tables.get(turn.getKey())), keys, List.of(), visibility.demand());
         }
-        window = new Window(request);
+        window = new Window(request, notes);
         return Optional.of(request);
     }
 
@@ -130,11 +128,16 @@ final class Copier {
     void closeWindow(Optional<Chunk> chunk) throws SQLException, InterruptedException {
         Window closed = window;
         window = null;
-        if (closed == null || closed.isSpoiled() || chunk.isEmpty()) {
-            return;
+        try (closed) {
+            if (closed != null && !closed.isSpoiled() && chunk.isPresent()) {
+                send(chunk.get(), closed);
+            }
         }
+    }
+
+    private void send(Chunk chunk, Window closed) throws SQLException, InterruptedException {
         Table table = closed.request.table();
-        for (Row read : chunk.get().rows()) {
+        for (Row read : chunk.rows()) {
             List<String> key = read.valuesOf(table.key());
             Optional<Row> row = closed.bringUpToDate(key, read).filter(Row::isWhole);
             if (row.isPresent()) {
@@ -143,8 +146,8 @@ final class Copier {
             }
         }
         if (closed.request.isCopy()) {
-            advance(table, chunk.get());
-        } else if (chunk.get().last()) {
+            advance(table, chunk);
+        } else if (chunk.last()) {
             // The other keys name no row, as when their text was changed by altering a type.
             closed.request.keys().stream()
                     .filter(key -> !closed.wasReplaced(key))
@@ -177,11 +180,42 @@ final class Copier {
         }
     }
 
+    private void wantReread(String table, List<String> key, Position position) {
+        Set<List<String>> waiting = rereads.computeIfAbsent(table, id -> new LinkedHashSet<>());
+        if (waiting.contains(key)) {
+            return;
+        }
+        if (waiting.size() < MOST_REREADS && rereadMemory.tryAdd(Tally.bytesOf(key))) {
+            waiting.add(key);
+            return;
+        }
+        cancelRereads(table);
+        // A copy that is under way goes on, or steady updates would keep it from ever ending.
+        (unswept.containsKey(table) ? unswept : copies)
+                .merge(table, Copy.from(position), (running, fresh) -> running.andAgain());
+    }
+
     private void cancelReread(String table, List<String> key) {
         Set<List<String>> waiting = rereads.get(table);
-        if (waiting != null && waiting.remove(key) && waiting.isEmpty()) {
-            rereads.remove(table);
+        if (waiting != null && waiting.remove(key)) {
+            rereadMemory.remove(Tally.bytesOf(key));
+            if (waiting.isEmpty()) {
+                rereads.remove(table);
+            }
         }
+    }
+
+    private void cancelRereads(String table) {
+        Set<List<String>> waiting = rereads.remove(table);
+        if (waiting != null) {
+            waiting.forEach(key -> rereadMemory.remove(Tally.bytesOf(key)));
+        }
+    }
+
+    @Override
+    public void close() {
+        rereadMemory.close();
+        Optional.ofNullable(window).ifPresent(Window::close);
     }
 
     private Optional<Window> windowOn(String table) {

@@ -32,6 +32,7 @@ final class Database implements AutoCloseable {
     }
 
     private final Connection connection;
+    private final MessageLimit limit;
 
     private Database(SourceConfig source, Properties options) throws SQLException {
         DatabaseUrl url = source.url();
@@ -48,7 +49,7 @@ final class Database implements AutoCloseable {
                 options);
         try {
             execute(SETTINGS);
-            MessageLimit.impose(connection);
+            limit = MessageLimit.impose(connection);
         } catch (SQLException e) {
             close();
             throw e;
@@ -93,6 +94,15 @@ final class Database implements AutoCloseable {
         return connection;
     }
 
+    void admitLargeMessagesBy(MessageLimit.Admission admission) {
+        limit.admission = admission;
+    }
+
+    /** Sets how long the server may take to answer, or with zero no limit. */
+    void setPatience(Duration patience) throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, Math.toIntExact(patience.toMillis()));
+    }
+
     void execute(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
@@ -123,9 +133,34 @@ final class Database implements AutoCloseable {
         return rows(sql, reader, parameters).get(0);
     }
 
+    Snapshot snapshot() throws SQLException {
+        return row("SELECT pg_current_snapshot()", row -> Snapshot.parse(row.getString(1)));
+    }
+
+    /** Waits until queries see a commit that the slot has sent, which it does even while that waits for a standby. */
+    void awaitVisible(int xid) throws SQLException {
+        try {
+            for (long pauseMs = 1; !snapshot().sees(xid); pauseMs = Math.min(2 * pauseMs, 200)) {
+                Thread.sleep(pauseMs);
+            }
+        } catch (InterruptedException e) {
+            throw interrupted(e);
+        }
+    }
+
+    /** For a wait in the midst of a statement's work. The thread stays interrupted. */
+    static SQLException interrupted(InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return new SQLException("The source is stopping.", e);
+    }
+
     /** Closes the socket without waiting for the server. Any thread may call it. */
     @Override
-    public void close() throws SQLException {
-        connection.abort(Runnable::run);
+    public void close() {
+        try {
+            connection.abort(Runnable::run);
+        } catch (SQLException e) {
+            throw new IllegalStateException("The driver refuses only a missing executor.", e);
+        }
     }
 }

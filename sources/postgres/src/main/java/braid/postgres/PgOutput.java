@@ -49,12 +49,15 @@ final class PgOutput {
 
     record Truncate(long lsn, List<Relation> relations) implements Message {}
 
+    /** Names a type of the next table, or for a domain the type beneath it. The schema is empty for pg_catalog. */
+    record Type(long oid, String schema, String name) implements Message {}
+
     /** What some session passed to {@code pg_logical_emit_message}. */
     record Emitted(String prefix, String content) implements Message {}
 
     private final Map<Long, Relation> relations = new HashMap<>();
 
-    /** Returns nothing for the messages that name a type or an origin. */
+    /** Returns nothing for the messages that name an origin. */
     Optional<Message> parse(ByteBuffer in, long lsn) {
         char kind = (char) in.get();
         return switch (kind) {
@@ -72,7 +75,8 @@ final class PgOutput {
                 skipFlagsAndLsn(in);
                 yield Optional.of(new Emitted(terminated(in), text(in, in.getInt())));
             }
-            case 'Y', 'O' -> Optional.empty();
+            case 'Y' -> Optional.of(new Type(oid(in), terminated(in), terminated(in)));
+            case 'O' -> Optional.empty();
             default -> throw new IllegalStateException("pgoutput sent a message of the unknown kind " + kind + ".");
         };
     }

@@ -24,6 +24,10 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
             Snapshot snapshot,
             long markerXid) {}
 
+    Round withoutRequest() {
+        return new Round(marker, survey, Optional.empty());
+    }
+
     Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
         TableSurvey tables = new TableSurvey(database, source);
         Optional<List<TableSurvey.Finding>> findings = survey ? Optional.of(tables.publishAll()) : Optional.empty();
@@ -32,8 +36,8 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
         boolean current = request.isPresent()
                 && lock(database, request.get().table())
                 && tables.isCurrent(request.get().table());
-        Snapshot snapshot = database.row("SELECT pg_current_snapshot()", row -> Snapshot.parse(row.getString(1)));
-        Optional<Chunk> chunk = current && request.get().demand().isMetBy(snapshot)
+        Snapshot snapshot = database.snapshot();
+        Optional<Chunk> chunk = current && request.get().demand().isMetFor(request.get().table(), snapshot, database)
                 ? Optional.of(Chunk.read(database, request.get(), sizes))
                 : Optional.empty();
         String emit = "SELECT pg_current_xact_id(), pg_logical_emit_message(true, ?, ?::text)";

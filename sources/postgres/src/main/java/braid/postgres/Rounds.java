@@ -7,23 +7,30 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 
 /** Runs one {@link Round} at a time, on a thread and a connection of its own, so that live changes never wait for it. */
 final class Rounds implements AutoCloseable {
     /** Longer than the server's default deadlock_timeout, after which an autovacuum gives way. */
     private static final String LOCK_TIMEOUT = "2s";
 
+    /** The driver's largest answer, and the rows that are kept of it. */
+    private static final long MOST_CHUNK_BYTES = 48 << 20;
+
+    /** After this the round goes without a chunk, since its marker is also the heartbeat. */
+    private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(500);
+
     private final Database database;
     private final SourceConfig source;
     private final FetchSizes sizes;
+    private final Budget.Hold memory;
     private final ExecutorService thread;
     private @Nullable Round round;
     private @Nullable Future<Round.Result> result;
-    private @Nullable Future<?> inspection;
 
-    Rounds(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
+    Rounds(Database database, SourceConfig source, FetchSizes sizes, Budget chunks) throws SQLException {
+        this.memory = chunks.newHold();
         this.database = database;
         this.source = source;
         this.sizes = sizes;
@@ -37,7 +44,18 @@ final class Rounds implements AutoCloseable {
 
     void start(Round next) {
         round = next;
-        result = thread.submit(() -> next.run(database, source, sizes));
+        result = thread.submit(() -> run(next));
+    }
+
+    /** A chunk's size is not known before it is read, so the most is reserved, and the rest is given back at once. */
+    private Round.Result run(Round next) throws SQLException, InterruptedException {
+        boolean mayRead = next.request().isEmpty() || memory.take(MOST_CHUNK_BYTES, WAIT_FOR_ROOM);
+        Round.Result found = (mayRead ? next : next.withoutRequest()).run(database, source, sizes);
+        memory.tryResize(found.chunk().stream()
+                .flatMap(chunk -> chunk.rows().stream())
+                .mapToLong(Row::bytes)
+                .sum());
+        return found;
     }
 
     boolean awaits(PgOutput.Emitted message) {
@@ -54,31 +72,18 @@ final class Rounds implements AutoCloseable {
         return finished;
     }
 
-    /** Checks in the background that the slot is whole and is still being sent by this process of the server. */
-    void inspectSlot(Checkpoint checkpoint, int serverPid, LongConsumer heldBytes) {
-        if (inspection == null) {
-            inspection = thread.submit(() -> {
-                Slot slot = History.requireSlot(database, source, checkpoint);
-                heldBytes.accept(slot.heldBytes());
-                if (slot.readerPid() != serverPid) {
-                    throw new SQLException("The server has ended the connection that read the slot.");
-                }
-                return slot;
-            });
-        }
+    /** Frees the room of the last round's chunk. */
+    void onChunkSent() {
+        memory.release();
     }
 
     void throwIfFailed() throws SQLException, InterruptedException {
         if (result != null && result.isDone()) {
             outcome(result);
         }
-        if (inspection != null && inspection.isDone()) {
-            outcome(inspection);
-            inspection = null;
-        }
     }
 
-    private static <T> T outcome(Future<T> future) throws SQLException, InterruptedException {
+    static <T> T outcome(Future<T> future) throws SQLException, InterruptedException {
         try {
             return future.get();
         } catch (ExecutionException e) {
@@ -92,5 +97,6 @@ final class Rounds implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdownNow();
+        memory.close();
     }
 }

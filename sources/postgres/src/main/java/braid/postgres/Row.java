@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
  * A row's values as PostgreSQL prints them, with null for NULL.
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 record Row(Layout layout, @Nullable String[] values, BitSet absent) {
     boolean isWhole() {
         return absent.isEmpty();
+    }
+
+    /** Returns how much of the heap it can take. */
+    long bytes() {
+        return Tally.bytesOf(Arrays.asList(values));
     }
 
     List<String> valuesOf(List<String> key) {

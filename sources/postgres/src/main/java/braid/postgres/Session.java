@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.LongConsumer;
 
 /** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
-final class Session {
-    /** Also how often the slot is inspected, and a checkpoint is saved while the stream lags. */
+final class Session implements AutoCloseable {
+    /** Also how often a checkpoint is saved while the stream lags. */
     private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
 
     /** The pause before a chunk that could not be read is asked for again. */
@@ -22,6 +21,7 @@ final class Session {
     private final Checkpoint start;
     private final SlotStream stream;
     private final Rounds rounds;
+    private final ValueFormats formats;
     private final Continuity continuity;
     private final Output output;
     private final Checkpoints checkpoints;
@@ -35,7 +35,6 @@ final class Session {
     private boolean atMarker;
     private boolean chunkFailed;
     private long roundEnded = System.nanoTime() - HEARTBEAT_NANOS;
-    private long inspected = roundEnded;
     private long surveyed = roundEnded;
     private long checkpointed = System.nanoTime();
 
@@ -43,25 +42,28 @@ final class Session {
             SlotStream stream,
             Rounds rounds,
             ChangeJson json,
+            ValueFormats formats,
             ChangeSink sink,
             Handed handed,
             Checkpoints checkpoints,
-            Backfills backfills) {
+            Backfills backfills,
+            Budget notes) {
         this.stream = stream;
         this.rounds = rounds;
+        this.formats = formats;
         this.checkpoints = checkpoints;
         this.backfills = backfills;
         start = checkpoints.saved();
         continuity = new Continuity(start, handed.highest());
         output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
-        copier = new Copier(start, output, json, visibility);
+        copier = new Copier(start, output, json, visibility, notes);
         tables = new CapturedTables(start, output, json, copier);
         live = new LiveChanges(output, json, tables, copier);
     }
 
     /** Handles a message, or waits about a millisecond for one. */
-    void step(LongConsumer heldBytes) throws SQLException, InterruptedException {
+    void step() throws SQLException, InterruptedException {
         Optional<PgOutput.Message> message = stream.poll();
         if (message.isPresent()) {
             handle(message.get());
@@ -72,14 +74,15 @@ final class Session {
         }
         rounds.throwIfFailed();
         long now = System.nanoTime();
-        if (now - inspected >= HEARTBEAT_NANOS) {
-            inspected = now;
-            rounds.inspectSlot(start, stream.serverPid(), heldBytes);
-        }
         if (rounds.isIdle() && now - roundEnded >= pauseNanos()) {
             boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
             rounds.start(new Round(UUID.randomUUID().toString(), survey, copier.openWindow(tables.captured())));
         }
+    }
+
+    @Override
+    public void close() {
+        copier.close();
     }
 
     private long pauseNanos() {
@@ -95,6 +98,7 @@ final class Session {
         } else if (message instanceof PgOutput.Begin begin) {
             continuity.onBegin(begin);
             output.begin(begin);
+            formats.onBegin(begin);
             visibility.onSent(begin.xid());
         } else if (message instanceof PgOutput.Commit commit) {
             if (atMarker) {
@@ -109,6 +113,8 @@ final class Session {
             live.onTruncate(truncate);
         } else if (message instanceof PgOutput.Relation relation) {
             tables.onDescribed(relation);
+        } else if (message instanceof PgOutput.Type type) {
+            formats.onDescribed(type);
         } else if (message instanceof PgOutput.Emitted emitted) {
             atMarker |= rounds.awaits(emitted);
         }
@@ -123,6 +129,7 @@ final class Session {
         }
         chunkFailed = copier.hasWindow() && result.chunk().isEmpty();
         copier.closeWindow(result.chunk());
+        rounds.onChunkSent();
         copier.sweep(tables.captured());
         boolean redefined = false;
         if (result.findings().isPresent()) {

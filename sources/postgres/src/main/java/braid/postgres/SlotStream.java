@@ -17,17 +17,23 @@ import org.postgresql.replication.PGReplicationStream;
  * transaction again. If another transaction is in that place, the database was put back to older files and has written
  * a different history since. Nothing else shows that, since its identity and its timeline stay the same.
  */
-final class SlotStream {
+final class SlotStream implements AutoCloseable {
     private static final int STATUS_INTERVAL_MS = 100;
+
+    /** A row is held as bytes, as text, and as JSON in a buffer that doubles and in its copy. */
+    private static final int COPIES_OF_A_ROW = 6;
 
     private final PgOutput parser = new PgOutput();
     private final PGReplicationStream stream;
     private final Checkpoint start;
     private final int serverPid;
+    private final Budget.Hold memory;
+    private boolean holdsMessage;
     private boolean reachedStart;
 
-    SlotStream(Database replication, Database queries, SourceConfig source, Checkpoint start) throws SQLException {
+    SlotStream(Database replication, Database queries, SourceConfig source, Checkpoint start, Budget messages) throws SQLException {
         this.start = start;
+        this.memory = messages.newHold();
         History.requireSameServer(replication, start);
         History.requireSlot(queries, source, start);
         PGConnection connection = replication.connection().unwrap(PGConnection.class);
@@ -46,7 +52,7 @@ final class SlotStream {
                 .withAutomaticFlush(false) // Otherwise the driver confirms positions of its own accord.
                 .start();
         // The driver has set the socket's timeout to the status interval, and would hide one in the midst of a message.
-        replication.connection().setNetworkTimeout(Runnable::run, Math.toIntExact(Database.PATIENCE.toMillis()));
+        replication.setPatience(Database.PATIENCE);
         // Only now can nobody else move the slot.
         long confirmed = History.requireSlot(queries, source, start).confirmedLsn();
         if (confirmed > start.lsn()) {
@@ -57,14 +63,22 @@ final class SlotStream {
             throw restored();
         }
         reachedStart = confirmed == start.lsn();
+        replication.admitLargeMessagesBy(bytes -> {
+            memory.take(COPIES_OF_A_ROW * bytes);
+            holdsMessage = true;
+        });
     }
 
     int serverPid() {
         return serverPid;
     }
 
-    /** Waits about a millisecond for a message. */
+    /** Waits about a millisecond for a message. The one before must have been dealt with. */
     Optional<PgOutput.Message> poll() throws SQLException {
+        if (holdsMessage) {
+            holdsMessage = false;
+            memory.release();
+        }
         long began = System.nanoTime();
         ByteBuffer bytes = stream.readPending();
         if (bytes == null) {
@@ -91,6 +105,11 @@ final class SlotStream {
     void confirm(long lsn) {
         stream.setFlushedLSN(LogSequenceNumber.valueOf(lsn));
         stream.setAppliedLSN(LogSequenceNumber.valueOf(lsn));
+    }
+
+    @Override
+    public void close() {
+        memory.close();
     }
 
     static SourceException restored() {

@@ -2,6 +2,7 @@ package braid.postgres;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.sql.SQLException;
 
 /**
  * Decides whether a query is sure to see what the capture has passed on. The slot can send a commit long before other
@@ -13,6 +14,9 @@ import java.util.Set;
  */
 final class Visibility {
     static final int MOST_TRACKED = 100_000;
+
+    /** Stands for one that is not known yet, and that no snapshot passes. */
+    private static final long NO_BARRIER = Long.MAX_VALUE;
 
     /** The transactions sent that no snapshot has been found to see. */
     private final Set<Integer> unseen = new HashSet<>();
@@ -27,8 +31,31 @@ final class Visibility {
 
     /** What a snapshot has to see. */
     record Demand(long barrier, Set<Integer> transactions) {
+        /** A transaction keeps the lock of each table that it wrote until other sessions see its commit. */
+        private static final String WRITERS = """
+                WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+                SELECT own.transactionid::text::int8 FROM locks held JOIN locks own USING (virtualtransaction)
+                WHERE held.relation = ? AND held.mode = 'RowExclusiveLock'
+                    AND held.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                    AND own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock'""";
+
         boolean isMetBy(Snapshot snapshot) {
-            return snapshot.xmin() > barrier && transactions.stream().allMatch(snapshot::sees);
+            return snapshot.xmin() > barrier && seesTransactions(snapshot);
+        }
+
+        /** The same for a later query of one table, which need not wait for the writers of others. */
+        boolean isMetFor(Table table, Snapshot snapshot, Database database) throws SQLException {
+            if (isMetBy(snapshot)) {
+                return true;
+            }
+            return barrier != NO_BARRIER
+                    && seesTransactions(snapshot)
+                    && database.rows(WRITERS, row -> (int) row.getLong(1), table.oid()).stream()
+                            .allMatch(xid -> xid - (int) barrier > 0);
+        }
+
+        private boolean seesTransactions(Snapshot snapshot) {
+            return transactions.stream().allMatch(snapshot::sees);
         }
     }
 
@@ -68,7 +95,7 @@ final class Visibility {
     }
 
     Demand demand() {
-        return new Demand(hasBarrier() ? barrier : Long.MAX_VALUE, Set.copyOf(unseen));
+        return new Demand(hasBarrier() ? barrier : NO_BARRIER, Set.copyOf(unseen));
     }
 
     /** The numbers wrap around. */

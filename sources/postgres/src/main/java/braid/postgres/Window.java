@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live changes of a table between the request for a chunk and the chunk's marker. The query saw all that came before
  * the window, and nothing that comes after it. So a row of the chunk, with the window's changes, is the row at the marker.
  */
-final class Window {
-    private static final int MOST_KEYS = 500_000;
+final class Window implements AutoCloseable {
+    /** Room for the largest row, and little enough to leave the budget to the keys. */
+    private static final long MOST_VALUE_BYTES = 2L * CapturedChange.MOST_BYTES;
 
     final Chunk.Request request;
 
@@ -22,10 +24,13 @@ final class Window {
     /** For rows that were only updated in part, the values that those updates had. */
     private final Map<List<String>, Row> updated = new HashMap<>();
 
+    private final Tally memory;
+    private long updatedBytes;
     private boolean spoiled;
 
-    Window(Chunk.Request request) {
+    Window(Chunk.Request request, Budget budget) {
         this.request = request;
+        this.memory = new Tally(budget);
     }
 
     boolean isOn(String table) {
@@ -33,14 +38,22 @@ final class Window {
     }
 
     void onReplaced(List<String> key) {
-        replaced.add(key);
-        updated.remove(key);
-        spoilIfFull();
+        takeUpdate(key);
+        if (replaced.add(key) && !memory.tryAdd(Tally.bytesOf(key))) {
+            spoil();
+        }
     }
 
+    /** If there is no room for the values, the chunk's row no longer counts. It waits for a reread anyway. */
     void onUpdatedInPart(List<String> key, Row row) {
-        updated.merge(key, row, (earlier, later) -> later.completedFrom(earlier));
-        spoilIfFull();
+        Row earlier = takeUpdate(key);
+        Row merged = earlier == null ? row : row.completedFrom(earlier);
+        if (updatedBytes + merged.bytes() <= MOST_VALUE_BYTES && memory.tryAdd(merged.bytes())) {
+            updated.put(key, merged);
+            updatedBytes += merged.bytes();
+        } else {
+            onReplaced(key);
+        }
     }
 
     /** Gives the chunk up. It will be asked for again. */
@@ -48,6 +61,12 @@ final class Window {
         spoiled = true;
         replaced.clear();
         updated.clear();
+        close();
+    }
+
+    @Override
+    public void close() {
+        memory.close();
     }
 
     boolean isSpoiled() {
@@ -67,9 +86,12 @@ final class Window {
         return Optional.of(update == null ? read : update.completedFrom(read));
     }
 
-    private void spoilIfFull() {
-        if (replaced.size() + updated.size() > MOST_KEYS) {
-            spoil();
+    private @Nullable Row takeUpdate(List<String> key) {
+        Row update = updated.remove(key);
+        if (update != null) {
+            updatedBytes -= update.bytes();
+            memory.remove(update.bytes());
         }
+        return update;
     }
 }

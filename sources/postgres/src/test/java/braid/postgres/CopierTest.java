@@ -95,19 +95,33 @@ final class CopierTest extends SourceFixture {
         assertCopied(ORDERS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', commit", "prepare transaction 'early', commit prepared 'early'"})
+    void aLongTransactionHoldsUpOnlyTheCopiesOfTheTablesThatItWrote(String pause, String end) throws Exception {
+        postgres.execute("alter system set max_prepared_transactions = 1");
+        postgres.stop();
+        postgres.start();
+        sql("create table orders (id int primary key); create table stock (id int primary key); insert into stock values (1)");
+        create();
+        try (Connection early = postgres.connect();
+                Statement statement = early.createStatement()) {
+            statement.execute("begin; savepoint s; insert into orders values (1); release s;" + pause);
+            startCapture();
+            await("the other table", () -> !sink.changes("public.stock", CapturedChange.Op.SWEEP).isEmpty());
+            hearSeveralRounds();
+            assertThat(sink.checkpoint().copies()).containsOnlyKeys(ORDERS);
+            statement.execute(end);
+        }
+
+        assertCopied(ORDERS);
+    }
+
     @Test
     void aCommitThatWaitsForAStandbyIsNotOverwrittenByTheRowBeforeIt() throws Exception {
         sql("create table orders (id int primary key, n int, receipt text)");
         sql("insert into orders values (1, 1, " + LARGE + ")");
         follow();
-        postgres.execute("alter system set synchronous_standby_names = 'absent'");
-        postgres.query("select pg_reload_conf()");
-        postgres.execute("checkpoint"); // It is the checkpointer that takes that setting up.
-        FutureTask<Void> update = new FutureTask<>(() -> {
-            sql("update orders set n = 2");
-            return null;
-        });
-        new Thread(update).start();
+        FutureTask<Void> update = commitAndWaitForStandby("update orders set n = 2");
         await("the update", () -> !sink.changes(ORDERS, UPDATE).isEmpty());
         assertThat(number("select n from orders")).isOne();
 
@@ -115,8 +129,7 @@ final class CopierTest extends SourceFixture {
         stopCapture();
         startCapture();
         hearSeveralRounds();
-        postgres.query("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'");
-        update.get();
+        endWaitForStandby(update);
 
         assertCopied(ORDERS);
         assertThat(sink.changes(ORDERS, READ, UPDATE))

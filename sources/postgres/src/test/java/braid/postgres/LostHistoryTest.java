@@ -3,7 +3,6 @@ package braid.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +93,7 @@ final class LostHistoryTest extends SourceFixture {
         startCapture();
         catchUp();
         stopCapture();
-        Path backup = backUp();
+        backUp();
         sql("insert into orders select generate_series(11, 2000)");
         sink.watcher = change -> {
             if (sink.unsaved().size() == 1000) {
@@ -105,7 +104,7 @@ final class LostHistoryTest extends SourceFixture {
         assertThat(ending()).hasMessage("stopped");
         sink.release();
         sink.watcher = change -> {};
-        restore(backup);
+        restore();
         sql("insert into orders select 10000 + generate_series(1, " + laterRows + ")");
         Checkpoint last = sink.checkpoint();
 
@@ -117,27 +116,23 @@ final class LostHistoryTest extends SourceFixture {
     }
 
     private void captureAndThenRestore() throws Exception {
-        Path backup = backUp();
+        backUp();
         startCapture();
         sql("insert into orders select generate_series(11, 2000)");
         assertCopied(ORDERS);
         stopCapture();
-        restore(backup);
+        restore();
     }
 
-    private Path backUp() throws Exception {
-        Path backup = folder.resolve("backup");
+    private void backUp() throws Exception {
         postgres.stop();
-        Process copy = new ProcessBuilder("cp", "-a", postgres.data().toString(), backup.toString()).start();
-        assertThat(copy.waitFor()).isZero();
+        postgres.copyFiles();
         postgres.start();
-        return backup;
     }
 
-    private void restore(Path backup) throws Exception {
+    private void restore() throws Exception {
         postgres.crash();
-        Files.move(postgres.data(), folder.resolve("lost"));
-        Files.move(backup, postgres.data());
+        postgres.restoreFiles();
         postgres.start();
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.FutureTask;
 
 /** A real PostgreSQL, and a capture that logs in with a password as the role {@code app}, which is no superuser. */
 abstract class SourceFixture {
@@ -34,6 +35,7 @@ abstract class SourceFixture {
     SourceConfig source;
     Capture capture;
     final MemorySink sink = new MemorySink();
+    SourceMemory memory = SourceMemory.of(() -> 512 << 20);
 
     private Thread thread;
     private volatile Throwable ending;
@@ -76,7 +78,7 @@ abstract class SourceFixture {
     }
 
     void startCapture() {
-        Capture started = new Capture(source, sink);
+        Capture started = new Capture(source, sink, memory);
         capture = started;
         ending = null;
         thread = new Thread(() -> {
@@ -106,6 +108,25 @@ abstract class SourceFixture {
         Throwable why = ending;
         ending = null;
         return why;
+    }
+
+    /** Runs statements whose commit the slot sends at once, and other sessions see only after {@link #endWaitForStandby}. */
+    FutureTask<Void> commitAndWaitForStandby(String statements) throws Exception {
+        postgres.execute("alter system set synchronous_standby_names = 'absent'");
+        postgres.query("select pg_reload_conf()");
+        postgres.execute("checkpoint"); // It is the checkpointer that takes that setting up.
+        FutureTask<Void> commit = new FutureTask<>(() -> {
+            sql(statements);
+            return null;
+        });
+        new Thread(commit).start();
+        await("the wait", () -> number("select count(*) from pg_stat_activity where wait_event = 'SyncRep'") > 0);
+        return commit;
+    }
+
+    void endWaitForStandby(FutureTask<Void> commit) throws Exception {
+        postgres.query("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'");
+        commit.get();
     }
 
     void awaitIdleSlot() throws Exception {

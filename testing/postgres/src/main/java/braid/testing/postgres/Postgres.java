@@ -26,6 +26,9 @@ public final class Postgres implements AutoCloseable {
     /** The server refuses to run as root, so root runs it as the account that its package made for it. */
     private static final boolean ROOT = System.getProperty("user.name").equals("root");
 
+    /** The folder of another version's programs, for all tests. */
+    private static final String CHOSEN = System.getenv("POSTGRES_BIN");
+
     private final int port = Ports.reserveOne();
     private final Path data;
 
@@ -102,6 +105,17 @@ public final class Postgres implements AutoCloseable {
         run("pg_ctl", "stop", "--mode=immediate");
     }
 
+    /** Sets a copy of the stopped server's files aside, as a disk's snapshot does. */
+    public void copyFiles() throws IOException {
+        run(new ProcessBuilder("cp", "-a", data.toString(), data + "-copy"));
+    }
+
+    /** Puts that copy in the place of the stopped server's files. */
+    public void restoreFiles() throws IOException {
+        run(new ProcessBuilder("rm", "-r", data.toString()));
+        Files.move(Path.of(data + "-copy"), data);
+    }
+
     @Override
     public void close() throws IOException {
         crash();
@@ -124,7 +138,9 @@ public final class Postgres implements AutoCloseable {
 
     /** Debian keeps the server's programs off the PATH. */
     private static String locate(String program) throws IOException {
-        if (!Files.isDirectory(DEBIAN_HOME)) {
+        if (CHOSEN != null) {
+            return Path.of(CHOSEN, program).toString();
+        } else if (!Files.isDirectory(DEBIAN_HOME)) {
             return program;
         }
         try (Stream<Path> versions = Files.list(DEBIAN_HOME)) {
