@@ -1,9 +1,9 @@
 package braid.connector;
 
 import braid.client.BraidClient;
-import braid.server.ConnectorProvider;
 import braid.host.HeapShare;
 import braid.postgres.SourceMemory;
+import braid.server.ConnectorProvider;
 
 /** What all sources of a node have in common. Any thread may use it. */
 final class SharedBySources {

@@ -37,9 +37,10 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
                 && lock(database, request.get().table())
                 && tables.isCurrent(request.get().table());
         Snapshot snapshot = database.snapshot();
-        Optional<Chunk> chunk = current && request.get().demand().isMetFor(request.get().table(), snapshot, database)
-                ? Optional.of(Chunk.read(database, request.get(), sizes))
-                : Optional.empty();
+        Optional<Chunk> chunk =
+                current && request.get().demand().isMetFor(request.get().table(), snapshot, database)
+                        ? Optional.of(Chunk.read(database, request.get(), sizes))
+                        : Optional.empty();
         String emit = "SELECT pg_current_xact_id(), pg_logical_emit_message(true, ?, ?::text)";
         long xid = database.row(emit, row -> row.getLong(1), source.slot(), marker);
         database.connection().commit();

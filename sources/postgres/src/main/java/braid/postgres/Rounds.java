@@ -3,12 +3,12 @@ package braid.postgres;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 
 /** Runs one {@link Round} at a time, on a thread and a connection of its own, so that live changes never wait for it. */
 final class Rounds implements AutoCloseable {

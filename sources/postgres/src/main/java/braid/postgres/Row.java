@@ -2,10 +2,10 @@ package braid.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 
 /**
  * A row's values as PostgreSQL prints them, with null for NULL.

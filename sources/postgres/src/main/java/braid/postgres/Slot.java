@@ -1,11 +1,11 @@
 package braid.postgres;
 
 import java.sql.SQLException;
-import java.util.Optional;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -60,7 +60,10 @@ record Slot(boolean fits, boolean invalid, long confirmedLsn, int readerPid, lon
                         .findFirst()
                         .orElseThrow(() -> new SQLException("The server has ended the connection that made the slot."));
                 if (!blockers.isEmpty() && !blockers.equals(told)) {
-                    LOG.info("The source {} waits for the transaction of the database's process {}", source.name(), blockers);
+                    LOG.info(
+                            "The source {} waits for the transaction of the database's process {}",
+                            source.name(),
+                            blockers);
                     told = blockers;
                 }
             }

@@ -31,7 +31,8 @@ final class SlotStream implements AutoCloseable {
     private boolean holdsMessage;
     private boolean reachedStart;
 
-    SlotStream(Database replication, Database queries, SourceConfig source, Checkpoint start, Budget messages) throws SQLException {
+    SlotStream(Database replication, Database queries, SourceConfig source, Checkpoint start, Budget messages)
+            throws SQLException {
         this.start = start;
         this.memory = messages.newHold();
         History.requireSameServer(replication, start);

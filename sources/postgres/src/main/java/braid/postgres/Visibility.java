@@ -1,8 +1,8 @@
 package braid.postgres;
 
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
-import java.sql.SQLException;
 
 /**
  * Decides whether a query is sure to see what the capture has passed on. The slot can send a commit long before other

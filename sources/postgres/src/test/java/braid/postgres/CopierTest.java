@@ -101,13 +101,16 @@ final class CopierTest extends SourceFixture {
         postgres.execute("alter system set max_prepared_transactions = 1");
         postgres.stop();
         postgres.start();
-        sql("create table orders (id int primary key); create table stock (id int primary key); insert into stock values (1)");
+        sql(
+                "create table orders (id int primary key); create table stock (id int primary key); insert into stock values (1)");
         create();
         try (Connection early = postgres.connect();
                 Statement statement = early.createStatement()) {
             statement.execute("begin; savepoint s; insert into orders values (1); release s;" + pause);
             startCapture();
-            await("the other table", () -> !sink.changes("public.stock", CapturedChange.Op.SWEEP).isEmpty());
+            await(
+                    "the other table",
+                    () -> !sink.changes("public.stock", CapturedChange.Op.SWEEP).isEmpty());
             hearSeveralRounds();
             assertThat(sink.checkpoint().copies()).containsOnlyKeys(ORDERS);
             statement.execute(end);

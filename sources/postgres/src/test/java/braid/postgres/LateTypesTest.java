@@ -22,8 +22,11 @@ final class LateTypesTest extends SourceFixture {
     @Test
     void aTypeWhoseCommitWaitsForAStandbyIsWaitedFor() throws Exception {
         FutureTask<Void> migration = commitAndWaitForStandby(MIGRATION);
-        String lookUp = "select count(*) from pg_stat_activity where query = 'SELECT pg_current_snapshot()' and state = 'idle'";
-        await("a look at the type", () -> number(lookUp) > 0 || !sink.changes(USERS, UPDATE).isEmpty());
+        String lookUp =
+                "select count(*) from pg_stat_activity where query = 'SELECT pg_current_snapshot()' and state = 'idle'";
+        await(
+                "a look at the type",
+                () -> number(lookUp) > 0 || !sink.changes(USERS, UPDATE).isEmpty());
         endWaitForStandby(migration);
         hearAll();
 

@@ -14,10 +14,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.FutureTask;
 
 /** A real PostgreSQL, and a capture that logs in with a password as the role {@code app}, which is no superuser. */
 abstract class SourceFixture {

@@ -33,7 +33,9 @@ final class SourceMemoryTest extends SourceFixture {
             sql("insert into orders values (2)");
             hearAll();
             hearAll();
-            assertThat(sink.changes(ORDERS, CREATE, READ)).extracting(MemorySink.Saved::op).containsExactly(CREATE);
+            assertThat(sink.changes(ORDERS, CREATE, READ))
+                    .extracting(MemorySink.Saved::op)
+                    .containsExactly(CREATE);
         }
 
         assertCopied(ORDERS);
@@ -60,7 +62,9 @@ final class SourceMemoryTest extends SourceFixture {
             }
 
             assertCopied(ORDERS);
-            assertThat(sink.changes(ORDERS, CapturedChange.Op.SWEEP)).as("copies").hasSizeGreaterThan(1);
+            assertThat(sink.changes(ORDERS, CapturedChange.Op.SWEEP))
+                    .as("copies")
+                    .hasSizeGreaterThan(1);
         }
     }
 
@@ -69,13 +73,16 @@ final class SourceMemoryTest extends SourceFixture {
         follow();
         Table table = sink.checkpoint().tables().get(ORDERS);
         Chunk.Request request = new Chunk.Request(table, List.of(), List.of(), new Visibility.Demand(0, Set.of()));
-        Row large = new Row(table.layout(), new String[] {"1", "1", null, "x".repeat(100_000)}, BitSet.valueOf(new long[] {4}));
-        List<List<String>> keys = IntStream.range(0, 1000).mapToObj(id -> List.of("" + id)).toList();
+        Row large = new Row(
+                table.layout(), new String[] {"1", "1", null, "x".repeat(100_000)}, BitSet.valueOf(new long[] {4}));
+        List<List<String>> keys =
+                IntStream.range(0, 1000).mapToObj(id -> List.of("" + id)).toList();
 
         try (Window window = new Window(request, memory.notes())) {
             keys.forEach(key -> window.onUpdatedInPart(key, large));
 
-            assertThat(keys.stream().filter(key -> !window.isSpoiled() && !window.wasReplaced(key))).hasSizeLessThan(20);
+            assertThat(keys.stream().filter(key -> !window.isSpoiled() && !window.wasReplaced(key)))
+                    .hasSizeLessThan(20);
         }
         assertThat(hasRoomIn(memory.notes())).isTrue();
     }
