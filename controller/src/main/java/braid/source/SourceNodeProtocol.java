@@ -6,11 +6,12 @@ import braid.link.Request;
 import braid.peer.ToShard;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes tell one another about sources. Tags 1590 to 1609. */
+/** What nodes tell one another about sources. Tags 1590 to 1609, and 2110 to 2119. */
 public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#checkNew}. */
     @Tag(1590)
@@ -19,6 +20,11 @@ public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#reach}. */
     @Tag(1591)
     record ReachDatabase(SourceSpec spec) implements Request<Done> {}
+
+    /** See {@link Connector#requireUnread}. */
+    @Since(9)
+    @Tag(2110)
+    record RequireUnreadSlot(SourceSpec spec) implements Request<Done> {}
 
     /** A node that does not run this revision yet answers that it is starting. */
     @Tag(1592)

@@ -15,6 +15,7 @@ import braid.source.SourceNodeProtocol.BackfillRun;
 import braid.source.SourceNodeProtocol.CheckNewSource;
 import braid.source.SourceNodeProtocol.ClaimSource;
 import braid.source.SourceNodeProtocol.ReachDatabase;
+import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,6 +38,7 @@ public final class SourceRuns {
                 .serve(CheckNewSource.class, (link, check) -> onLoop(connector().checkNew(check.spec())));
         context.dispatcher()
                 .serve(ReachDatabase.class, (link, reach) -> onLoop(connector().reach(reach.spec())));
+        context.dispatcher().serve(RequireUnreadSlot.class, (link, check) -> answer(check));
         context.dispatcher().serve(AskRun.class, (link, ask) -> completedFuture(progressOf(ask)));
         context.dispatcher().serve(BackfillRun.class, (link, backfill) -> backfill(backfill));
     }
@@ -45,6 +47,10 @@ public final class SourceRuns {
     public void runWith(Connector only) {
         connector = only;
         follow();
+    }
+
+    CompletableFuture<Done> answer(RequireUnreadSlot check) {
+        return onLoop(connector().requireUnread(check.spec()));
     }
 
     private void follow() {

@@ -6,6 +6,7 @@ import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
 import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
+import braid.server.Values;
 import braid.wire.Bytes;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Base64;
@@ -18,14 +19,16 @@ final class NamedWriterRoutes {
 
     static void addTo(Routes routes, Site site) {
         routes.add(HttpMethod.GET, "/v1/writers", NamedWriterRoutes::list);
-        routes.add(HttpMethod.POST, "/v1/writers/{name}/open", exchange -> open(exchange, site));
+        routes.add(HttpMethod.POST, "/v1/writers/{name}/open", exchange -> open(exchange, site), "accept_loss");
         routes.add(HttpMethod.DELETE, "/v1/writers/{name}", NamedWriterRoutes::drop);
     }
 
     private static void open(Exchange exchange, Site site) {
+        boolean acceptsLoss = exchange.parameter("accept_loss", Values::flag).orElse(false);
         exchange.reply(
                 OK,
-                NamedWriterProtocol.open(exchange.name(), site.loop.random().nextLong(), exchange.client()::call)
+                NamedWriterProtocol.open(
+                                exchange.name(), site.loop.random().nextLong(), acceptsLoss, exchange.client()::call)
                         .thenApply(NamedWriterRoutes::viewOf));
     }
 

@@ -50,6 +50,13 @@ final class Publisher {
         this.source = source;
     }
 
+    /** For a connection that others wait for. */
+    static Publisher impatient(Database database, SourceConfig source) {
+        Publisher publisher = new Publisher(database, source);
+        publisher.lockWait = SHORT_WAIT;
+        return publisher;
+    }
+
     /** Takes out the tables whose updates and deletes fail for being published. This is cheap, and needs no running capture. */
     void releaseBroken() throws SQLException {
         alter("DROP", database.rows(BREAKING_MEMBERS, row -> row.getString(1), source.slot()));
@@ -104,7 +111,7 @@ final class Publisher {
     private void alter(String verb, Collection<String> tables) throws SQLException {
         for (String table : tables) {
             try {
-                database.execute("SET LOCAL lock_timeout = '%s'; ALTER PUBLICATION %s %s TABLE ONLY %s"
+                database.execute("SELECT set_config('lock_timeout', '%s', true); ALTER PUBLICATION %s %s TABLE ONLY %s"
                         .formatted(lockWait, source.slot(), verb, table));
             } catch (SQLException e) {
                 if (!Migrations.gotInTheWay(e)) {

@@ -26,6 +26,10 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request, int
             Snapshot snapshot,
             long markerXid) {}
 
+    Round withoutRequest() {
+        return new Round(marker, survey, Optional.empty(), clusterVersion);
+    }
+
     Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
         TableSurvey tables = new TableSurvey(database, source);
         Optional<TableSurvey.Result> findings = survey ? Optional.of(new Publisher(database, source).publishAll(clusterVersion)) : Optional.empty();
@@ -37,7 +41,7 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request, int
         Snapshot snapshot = database.snapshot();
         Optional<Chunk> chunk = Optional.empty();
         Optional<String> failure = Optional.empty();
-        if (current && request.get().demand().isMetBy(snapshot)) {
+        if (current && request.get().demand().isMetFor(request.get().table(), snapshot, database)) {
             try {
                 chunk = Optional.of(Chunk.read(database, request.get(), sizes));
             } catch (SQLException e) {

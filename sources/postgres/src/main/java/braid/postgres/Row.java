@@ -2,6 +2,7 @@ package braid.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ record Row(Layout layout, @Nullable String[] values, BitSet absent) {
             }
         }
         return true;
+    }
+
+    /** Returns how much of the heap it can take. */
+    long bytes() {
+        return Tally.bytesOf(Arrays.asList(values));
     }
 
     List<String> valuesOf(List<String> key) {
