@@ -1,5 +1,6 @@
 package braid.cli;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static braid.cli.Releases.contents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
@@ -54,7 +55,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts today's nodes on a cluster of an earlier release that has been through retention, moves, dropped feeds and a forced recovery
- * that lost changes, and from 0.5.0 on a restore that lost more. {@code src/test/releases/record-eventful} makes it, and
+ * that lost changes, and from 0.5.0 on a restore that lost more. From 0.7.0 on it also has latest values, a compacted topic, an
+ * erasure, a dropped table, a skip and a named writer. {@code src/test/releases/record-eventful} makes it, and
  * notes what that release answered. The tests share the cluster, so those that write come last.
  */
 @Timeout(120)
@@ -214,6 +216,29 @@ final class EventfulUpgradeTest {
     }
 
     @Test
+    void aSnapshotHasTheSameRows() {
+        assumeTrue(recorded.has("snapshot"), "That release had none.");
+            assertThat(rowsOf(tail(List.of("customers", "--from", "snapshot")).jsonLines()))
+                    .hasSize(18)
+                    .isEqualTo(rowsOf(list(recorded.get("snapshot"))));
+    }
+
+    @Test
+    @Order(WRITES)
+    void aNamedWritersChangesAreNotSavedAgain() throws IOException, InterruptedException {
+        assumeTrue(recorded.has("outbox"), "That release had none.");
+            JsonNode opened = Shell.json(post("writers/outbox/open", " "));
+            assertThat(opened.get("position").asText()).isEqualTo("0002");
+            post(
+                    "tables/customers/changes?as=outbox&after=&epoch=" + opened.get("epoch").asText(),
+                    recorded.get("outbox").asText()
+                            + "\n{\"position\": \"0003\", \"key\": \"customer-1\", \"value\": \"outbox 3\"}");
+            assertThat(changesOf("customers"))
+                    .map(change -> change.get("value").asText())
+                    .containsExactly("outbox 0", "outbox 1", "outbox 2", "outbox 3");
+    }
+
+    @Test
     @Order(WRITES)
     void anIdempotentProducerGoesOnAndItsRetryIsSavedOnce() throws IOException {
         List<String> requests = texts(recorded.get("produce_requests"));
@@ -230,14 +255,7 @@ final class EventfulUpgradeTest {
     @Order(WRITES)
     void aNumberedHttpRequestIsNotSavedAgain() throws IOException, InterruptedException {
         JsonNode request = recorded.get("numbered_request");
-        URI uri = URI.create("http://%s/v1/%s"
-                .formatted(cluster.httpAddress(0), request.get("path").asText()));
-        HttpRequest retry = HttpRequest.newBuilder(uri)
-                .POST(HttpRequest.BodyPublishers.ofString(request.get("body").asText()))
-                .build();
-        String answer = HttpClient.newHttpClient()
-                .send(retry, HttpResponse.BodyHandlers.ofString())
-                .body();
+        String answer = post(request.get("path").asText(), request.get("body").asText());
         assertThat(answer).containsAnyOf("\"sequence\"", "WRITER_FORGOTTEN");
         assertThat(changesOf("orders"))
                 .map(change -> change.get("key").asText())
@@ -296,6 +314,19 @@ final class EventfulUpgradeTest {
             assertThat(last.getOrDefault(partitionOf(change), sequence - 1)).isEqualTo(sequence - 1);
             last.put(partitionOf(change), sequence);
         }
+    }
+
+    private static String post(String path, String body) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://%s/v1/%s".formatted(cluster.httpAddress(0), path)))
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
+
+    private static Map<String, String> rowsOf(List<JsonNode> snapshot) {
+        return snapshot.stream()
+                .filter(line -> line.has("key"))
+                .collect(toMap(row -> row.get("key").asText(), row -> row.get("value").asText()));
     }
 
     private static Shell.Result tail(List<String> arguments) {
