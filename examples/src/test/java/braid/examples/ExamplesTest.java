@@ -1,5 +1,8 @@
 package braid.examples;
 
+import braid.protocol.GroupProtocol.Lag;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -166,6 +169,60 @@ class ExamplesTest {
     }
 
     @Test
+    void aMirrorKeepsRowsWhoseKeysChangeTheirFormAndStoresEachValueAsItIs(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String table = """
+                CREATE EXTENSION citext; CREATE DOMAIN digest AS bytea; CREATE DOMAIN document AS jsonb;
+                CREATE TABLE users (id int, email citext, hash digest, about document, photos bytea[], notes json[],
+                    shapes box[], code char(3), flags bit(3), PRIMARY KEY (id, email))""";
+        postgres.execute(table + """
+                ; INSERT INTO users SELECT n, 'Ada', '\\x00ff10', '{"a": 1}', '{{"\\\\x01",NULL},{"\\\\x",NULL}}',
+                    ARRAY['{"b": "\\\\"}'::json, 'null'], '{(1,1),(0,0);(2,2),(1,1)}', 'ab', '101'
+                    FROM generate_series(1, 300) n""");
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("site", url, "", "", List.of("*.*"), List.of(), "site", 64))
+                .join();
+        String digest = "SELECT hashtext(string_agg(users::text, '' ORDER BY id)) FROM users";
+        String[] arguments = {cluster.servers(), "site.public.users", "users", mirrorUrl};
+        try (Connection first = postgres.connect();
+                Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            inMirror.execute(table);
+            Process mirror = launch(PostgresMirror.class, arguments);
+            awaitEqual(digest, first, second, mirror);
+            mirror.destroyForcibly().waitFor();
+
+            String addColumn = "ALTER TABLE users ADD state text; ALTER TABLE users ALTER state SET DEFAULT 'new'";
+            inMirror.execute(addColumn);
+            postgres.execute("UPDATE users SET email = 'ada'");
+            postgres.execute(addColumn);
+            postgres.execute("DELETE FROM users WHERE id = 1");
+            String erased = "{\"id\":1,\"email\":\"ada\"}";
+            await(() -> changesOf("site.public.users").stream()
+                    .anyMatch(change -> change.isDelete() && change.keyText().equals(erased)));
+            braid.admin().erase("site.public.users", Bytes.utf8(erased)).join();
+            mirror = launch(PostgresMirror.class, arguments);
+            awaitEqual(digest, first, second, mirror);
+
+            inMirror.execute("ALTER TABLE users ALTER id TYPE bigint");
+            postgres.execute("ALTER TABLE users ALTER id TYPE bigint");
+            await(() -> changesOf("site.public.users").stream()
+                            .filter(change -> change.isDelete() && change.keyText().matches(".\"id\":\\d+,\"email\":\"ada.*"))
+                            .map(Change::keyText)
+                            .distinct()
+                            .count()
+                    == 300);
+            await(() -> braid.groups().show("users").join().streams().stream()
+                    .allMatch(stream -> stream.lag().equals(Lag.NONE)));
+            assertThat(count(second, digest)).isEqualTo(count(first, digest));
+        }
+        sources.drop(source, false).join();
+    }
+
+    @Test
     void aWorkerThatLostItsStreamCannotSave(@TempDir Path folder) throws Exception {
         postgres = new Postgres(folder);
         braid.admin().createTable("prices", 1).join();
@@ -316,6 +373,26 @@ class ExamplesTest {
             row.next();
             return row.getLong(1);
         }
+    }
+
+    private static void awaitEqual(String query, Connection first, Connection second, Process mirror) throws Exception {
+        await(() -> {
+            assertThat(mirror.isAlive()).isTrue();
+            return count(second, query) == count(first, query);
+        });
+    }
+
+    private static List<Change> changesOf(String table) {
+        List<Change> changes = new ArrayList<>();
+        try (Reader reader = braid.reader(ReadOptions.feed(table).from(Start.earliest()).untilNow())) {
+            while (!reader.isFinished()) {
+                Batch batch = reader.poll(Duration.ofSeconds(1));
+                if (batch != null) {
+                    changes.addAll(batch.changes());
+                }
+            }
+        }
+        return changes;
     }
 
     private static Batch firstChanges(GroupWorker worker) {
