@@ -275,20 +275,33 @@ final class Coordinator {
         }
         GroupRecord group = withReports(draft);
         for (long silent : sessions.expiredIn(group)) {
-            group = Edits.remove(uncommitted.abandonedBy(group, silent, 0), silent);
+            group = Edits.remove(uncommitted.abandonedBy(group, silent), silent);
         }
-        group = share(group);
-        for (Member slow : sessions.overstayingIn(group)) {
-            group = uncommitted.abandonedBy(group, slow.id(), slow.sessionMillis());
-        }
-        return share(emptiedIfStopped(sessions.vacateOverstayed(group)));
+        return share(emptiedIfStopped(withChosenStreamsFreed(share(group))));
+    }
+
+    /**
+     * A stream moves only when its holder releases it or its session ends, since the holder may still be processing a batch. With own
+     * cursors the workers' database fences that, so a worker that has chosen a stream gets it at once.
+     */
+    private static GroupRecord withChosenStreamsFreed(GroupRecord group) {
+        return group.kind() != Kind.OWN_CURSORS
+                ? group
+                : group.withSeats(group.seats().stream()
+                        .map(seat -> isChosenByAnother(group, seat) ? seat.vacated() : seat)
+                        .toList());
+    }
+
+    private static boolean isChosenByAnother(GroupRecord group, Seat seat) {
+        Member heir = seat.isRevoked() ? group.member(seat.heir()) : null;
+        return heir != null && !heir.choice().isAutomatic();
     }
 
     /** Members are checked first, while they still hold the streams that they release. */
     private GroupRecord withReports(GroupRecord draft) {
         GroupRecord group = uncommitted.withMembersChecked(draft, reports);
         for (long member : reports.releasingUnfinished(group)) {
-            group = uncommitted.abandonedBy(group, member, 0);
+            group = uncommitted.abandonedBy(group, member);
         }
         return reports.applyTo(group);
     }

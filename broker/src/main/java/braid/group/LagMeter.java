@@ -383,12 +383,16 @@ final class LagMeter {
                 done -> count(shard, set, through, earliestAt).thenApply(all -> Math.max(0, all - done)));
     }
 
-    /** Sequence numbers also count the keys of other prefixes, and fail for a trimmed change that was not the stream's. */
+    /**
+     * Sequence numbers also count the keys of other prefixes, and fail for a trimmed change that was not the stream's. Within a snapshot
+     * they are all there is, since the history lacks its rows.
+     */
     private CompletableFuture<Long> countOwn(CountMatching own) {
+        boolean isInSnapshot = own.after().completeStamp() < -own.earliestAt();
         CompletableFuture<Long> all = countBetween(
                 own.shard(), own.partitions(), own.after(), own.stretch().end(), own.earliestAt());
         return all.handle((changes, error) -> error == null
-                        ? changes > 0 && !own.prefixes().isEmpty()
+                        ? changes > 0 && !own.prefixes().isEmpty() && !isInSnapshot
                         : Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED))
                 .thenCompose(
                         mayBeOthers -> mayBeOthers ? context.leaders().call(own).thenApply(Counted::changes) : all)

@@ -55,7 +55,7 @@ final class Replies {
                 joined == null ? 0 : joined.sessionMillis(),
                 List.of(),
                 stored.trimmedThroughMillis(dates),
-                Skips.changesToLeaveOut(stored, recoveries));
+                Skips.changesToLeaveOut(stored));
     }
 
     /** Returns whether a reply would tell a worker something that its request shows it does not know. */

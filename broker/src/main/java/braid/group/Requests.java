@@ -236,8 +236,7 @@ final class Requests {
                                     .mapToObj(group::checkpoint)
                                     .toList(),
                             group.trimmedThroughMillis(context.catalog().dates()),
-                            Skips.changesToLeaveOut(
-                                    group, context.catalog().recoveries().size()));
+                            Skips.changesToLeaveOut(group));
                 });
     }
 

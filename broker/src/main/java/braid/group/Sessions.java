@@ -28,8 +28,6 @@ final class Sessions {
     static final int TICK_MILLIS = 500;
 
     private static final int MAX_PARKED_TICKS = 5;
-    /** A worker that chooses its streams usually replaces a dead one, so it waits only briefly for a release. */
-    private static final int TAKEOVER_TICKS = 3;
 
     /** A request that is answered when there is news. */
     private record Parked(Sync sync, CompletableFuture<Synced> reply) {}
@@ -37,9 +35,6 @@ final class Sessions {
     private final Map<Long, Session> byMember = new LinkedHashMap<>();
     private final LongFunction<Synced> replyTo;
     private long requests;
-
-    /** The members that hold a stream which another has chosen, as of the last {@link #match}. */
-    private Set<Long> contested = Set.of();
 
     Sessions(LongFunction<Synced> replyTo) {
         this.replyTo = replyTo;
@@ -75,10 +70,6 @@ final class Sessions {
         }
         if (group != null) {
             group.members().forEach(member -> byMember.putIfAbsent(member.id(), new Session(member.sessionMillis())));
-            contested = group.seats().stream()
-                    .filter(seat -> isContested(group, seat))
-                    .map(Seat::holder)
-                    .collect(Collectors.toSet());
         }
     }
 
@@ -143,16 +134,15 @@ final class Sessions {
             if (session.checks > 0) {
                 return;
             }
-            session.contestedTicks = contested.contains(member) ? session.contestedTicks + 1 : 0;
             if (++session.silentTicks >= Math.min(MAX_PARKED_TICKS, session.allowedTicks / 4)) {
                 session.answer();
             }
         });
     }
 
-    /** Returns whether a member has been silent for too long, or has sat for too long on a stream that another chose. */
+    /** Returns whether a member has been silent for too long. */
     boolean isAnyOverdue() {
-        return byMember.values().stream().anyMatch(session -> session.isExpired() || session.hasOverstayed());
+        return byMember.values().stream().anyMatch(Session::isExpired);
     }
 
     List<Long> expiredIn(GroupRecord group) {
@@ -162,43 +152,12 @@ final class Sessions {
                 .toList();
     }
 
-    /** Returns the members from which {@link #vacateOverstayed} takes a stream. */
-    List<Member> overstayingIn(GroupRecord group) {
-        Set<Long> holders = group.seats().stream()
-                .filter(seat -> isOverstayed(group, seat))
-                .map(Seat::holder)
-                .collect(Collectors.toSet());
-        return group.members().stream()
-                .filter(member -> holders.contains(member.id()))
-                .toList();
-    }
-
-    GroupRecord vacateOverstayed(GroupRecord group) {
-        return group.withSeats(group.seats().stream()
-                .map(seat -> isOverstayed(group, seat) ? seat.vacated() : seat)
-                .toList());
-    }
-
-    /** With own cursors there is nothing to wait for: the workers' database fences the old holder. */
-    private boolean isOverstayed(GroupRecord group, Seat seat) {
-        Session holder = byMember.get(seat.holder());
-        return isContested(group, seat)
-                && (group.kind() == Kind.OWN_CURSORS || (holder != null && holder.hasOverstayed()));
-    }
-
-    /** Returns whether a stream is still held although another member has chosen it. */
-    private static boolean isContested(GroupRecord group, Seat seat) {
-        Member heir = seat.isRevoked() ? group.member(seat.heir()) : null;
-        return heir != null && !heir.choice().isAutomatic();
-    }
-
     private final class Session {
         final int allowedTicks;
         final long requestsBefore = requests;
         long lastRequest;
         int silentTicks;
         int checks;
-        int contestedTicks;
         boolean checked;
 
         @Nullable
@@ -211,10 +170,6 @@ final class Sessions {
 
         boolean isExpired() {
             return silentTicks >= allowedTicks;
-        }
-
-        boolean hasOverstayed() {
-            return contestedTicks >= TAKEOVER_TICKS;
         }
 
         void answer() {

@@ -22,7 +22,8 @@ import java.util.Optional;
  * The single changes that a group passes over.
  *
  * <p>A skip moves no checkpoint. The group's readers are told of it, and leave that one change out of their batches, so their progress
- * and their hand-offs work as always.
+ * and their hand-offs work as always. After a restore or a forced recovery another change may have its position, which the readers tell
+ * by the cursor's lineage.
  *
  * <p>A Kafka fetch names no group, so nothing can be left out of one. There, a committed offset that stands right before the record is
  * stored as the one right after it.
@@ -41,7 +42,7 @@ public final class Skips {
         List<Skip> skips = new ArrayList<>(group.skips());
         skips.removeIf(skip::isOfSameChange);
         if (skips.size() >= Limits.SKIPS) {
-            skips.remove(oldestPassed(group, name, catalog.recoveries().size()));
+            skips.remove(oldestPassed(group, name));
         }
         skips.add(skip);
         return (group.kind() == Kind.KAFKA ? movedPast(skip, group, name) : requireOwn(skip, group, catalog))
@@ -49,24 +50,25 @@ public final class Skips {
     }
 
     /**
-     * Returns the skips that the group's readers must follow. A report of an own cursor may cover empty batches that were never saved, so
-     * such a group can come to a change again that it has passed.
+     * Returns the skips that the group's readers must follow. Those include passed ones, since a worker that has lost its stream may still
+     * be stuck on the change.
      */
-    public static List<Skip> inForce(GroupRecord group, int recoveries) {
-        return group.skips().stream()
-                .filter(skip -> group.kind() == Kind.OWN_CURSORS
-                        ? !isVoid(skip, recoveries)
-                        : isPending(skip, group, recoveries))
-                .toList();
+    static List<Skip> inForce(GroupRecord group) {
+        return group.kind() == Kind.KAFKA ? keptBy(group.kafka(), group.skips()) : group.skips();
     }
 
-    static List<Cursor> changesToLeaveOut(GroupRecord group, int recoveries) {
-        return inForce(group, recoveries).stream().map(Skip::change).toList();
+    static List<Cursor> changesToLeaveOut(GroupRecord group) {
+        return inForce(group).stream().map(Skip::change).toList();
     }
 
-    /** Forgets the skips that are no longer in force, so that a rewind gets those changes again. */
-    static GroupRecord withoutPassed(GroupRecord group, Catalog catalog) {
-        return group.withSkips(inForce(group, catalog.recoveries().size()));
+    /**
+     * Forgets the passed skips, so that a rewind gets those changes again. A report of an own cursor may cover empty batches that were
+     * never saved, so such a group can come to a change again that it has passed, and keeps them.
+     */
+    public static GroupRecord withoutPassed(GroupRecord group) {
+        return group.withSkips(group.skips().stream()
+                .filter(skip -> group.kind() == Kind.OWN_CURSORS || isPending(skip, group))
+                .toList());
     }
 
     /** Moves each offset that stands right before a skipped record. A consumer that is stuck there may commit that offset again and again. */
@@ -140,9 +142,9 @@ public final class Skips {
         return group.withSeats(group.seatsFor(feed));
     }
 
-    private static Skip oldestPassed(GroupRecord group, String name, int recoveries) {
+    private static Skip oldestPassed(GroupRecord group, String name) {
         return group.skips().stream()
-                .filter(skip -> !isPending(skip, group, recoveries))
+                .filter(skip -> !isPending(skip, group))
                 .findFirst()
                 .orElseThrow(() -> new BraidException(
                         ErrorCode.TOO_LARGE,
@@ -150,19 +152,13 @@ public final class Skips {
                                 .formatted(name, Limits.SKIPS)));
     }
 
-    private static boolean isPending(Skip skip, GroupRecord group, int recoveries) {
+    private static boolean isPending(Skip skip, GroupRecord group) {
         if (group.kind() == Kind.KAFKA) {
             return !keptBy(group.kafka(), List.of(skip)).isEmpty();
         }
         int seat = group.seatOf(skip.change());
-        return !isVoid(skip, recoveries)
-                && seat < group.seats().size()
+        return seat < group.seats().size()
                 && group.seats().get(seat).position().isBefore(skip.change().position());
-    }
-
-    /** After a restore or a forced recovery, another change may have the skipped one's position. */
-    private static boolean isVoid(Skip skip, int recoveries) {
-        return skip.change().recoveries() < recoveries;
     }
 
     private static Optional<KafkaOffset> offsetOf(Skip skip, KafkaGroup group) {

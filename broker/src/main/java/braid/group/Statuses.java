@@ -47,7 +47,7 @@ final class Statuses {
 
     static GroupStatus of(String name, GroupRecord stored, Reports reports, Catalog catalog) {
         boolean stopped = new StopRule(catalog, name).isStopped(stored);
-        List<Skip> skips = Skips.inForce(stored, catalog.recoveries().size());
+        List<Skip> skips = Skips.inForce(stored);
         if (stored.kind() == Kind.KAFKA) {
             return new GroupStatus(
                     stored.summary(name).withStopped(stopped),

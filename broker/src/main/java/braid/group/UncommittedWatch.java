@@ -81,10 +81,10 @@ final class UncommittedWatch {
         return withChecked(group, member -> member == told);
     }
 
-    GroupRecord abandonedBy(GroupRecord group, long member, int leaseMillis) {
+    GroupRecord abandonedBy(GroupRecord group, long member) {
         return group.kind() != Kind.CHECKPOINTS || stops.isStopped(group)
                 ? group
-                : group.with(group.uncommitted().abandonedBy(member, leaseMillis, catalog));
+                : group.with(group.uncommitted().abandonedBy(member, catalog));
     }
 
     private GroupRecord withChecked(GroupRecord group, LongPredicate isChecked) {

@@ -28,13 +28,13 @@ record UncommittedWork(
      *
      * @param lastRecovery the recoveries up to this one took none of it
      * @param through none of it is above this stamp, which all the feed's shards have closed; {@link #UNBOUNDED} until they have
-     * @param leaseMillis how long a worker may go on reading a stream that was taken from it
+     * @param leaseMillis how long a worker may go on reading a stream that release 0.7.0 or earlier has taken from it
      * @param times how often work was abandoned. A bound counts only if it was asked for after the last time.
      */
     record Abandoned(int lastRecovery, long through, int leaseMillis, long times) {}
 
     /** Notes that a member has lost streams without saying how far it had come. */
-    UncommittedWork abandonedBy(long member, int leaseMillis, Catalog catalog) {
+    UncommittedWork abandonedBy(long member, Catalog catalog) {
         int lastRecovery = members.stream()
                 .filter(each -> each.member == member)
                 .map(Checked::lastRecovery)
@@ -43,11 +43,11 @@ record UncommittedWork(
         return with(
                 members,
                 abandoned == null
-                        ? new Abandoned(lastRecovery, UNBOUNDED, leaseMillis, 1)
+                        ? new Abandoned(lastRecovery, UNBOUNDED, 0, 1)
                         : new Abandoned(
                                 lastRecovery,
                                 UNBOUNDED,
-                                Math.max(leaseMillis, abandoned.leaseMillis),
+                                abandoned.leaseMillis,
                                 abandoned.times + 1));
     }
 

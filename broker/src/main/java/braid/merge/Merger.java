@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.model.Table;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Futures;
@@ -306,6 +307,7 @@ public final class Merger implements PageSource {
         int window = (claimMore(shards) ? grant : Grant.BARE).window(shards);
         Stretch stretch =
                 new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
+        List<Table> wrapping = feed.tables().stream().filter(Table::wraps).toList();
         partitions.forEach((shard, set) -> {
             Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed, owners)
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
@@ -323,11 +325,21 @@ public final class Merger implements PageSource {
                             lineage.recoveries(),
                             window,
                             fencing,
-                            stretch));
+                            stretch),
+                    seamsOf(wrapping, requireNonNull(shardMap.range(shard))));
             subscriptions.add(subscription);
             subscription.await(awaited);
             subscription.open();
         });
+    }
+
+    /** A move can give one shard the lowest and the highest partitions of a table that wraps. Returns the first of the highest. */
+    private static long[] seamsOf(List<Table> wrapping, ShardRange range) {
+        return wrapping.stream()
+                .map(table -> table.partitionsIn(range.from(), range.to()).bounds())
+                .filter(bounds -> bounds.length > 2)
+                .mapToLong(bounds -> bounds[2])
+                .toArray();
     }
 
     /** A window can fill again while its last contents are {@link #ready}, so it counts twice. */

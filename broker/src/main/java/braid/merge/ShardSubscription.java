@@ -25,6 +25,10 @@ import java.util.List;
 final class ShardSubscription extends IncomingSubscription {
     private final Merger merger;
     private final OpenWatch interest;
+
+    /** Partitions that follow others of their table in this shard, with other shards' between. */
+    private final long[] seams;
+
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>(1);
     private final StepFunction epochs = new StepFunction(List.of());
     private Position position;
@@ -40,10 +44,11 @@ final class ShardSubscription extends IncomingSubscription {
      * Makes a shard subscription for a watch like {@code interest}, whose credit is the most that the shard
      * subscription holds.
      */
-    ShardSubscription(IncomingSubscriptions incomingSubscriptions, Merger merger, OpenWatch interest) {
+    ShardSubscription(IncomingSubscriptions incomingSubscriptions, Merger merger, OpenWatch interest, long[] seams) {
         super(incomingSubscriptions, interest.shard(), interest.credit());
         this.merger = merger;
         this.interest = interest;
+        this.seams = seams;
         this.position = interest.after();
     }
 
@@ -106,9 +111,21 @@ final class ShardSubscription extends IncomingSubscription {
         int weight = 0;
         while (!pieces.isEmpty() && pieces.getFirst().stamp() <= stamp) {
             weight += News.weightOf(pieces.getFirst());
-            into.add(pieces.removeFirst());
+            addDivided(pieces.removeFirst(), into);
         }
         release(weight);
+    }
+
+    /** Pieces are merged by sorting, so none may reach across a seam. */
+    private void addDivided(Piece piece, List<Piece> into) {
+        for (long seam : seams) {
+            if (piece.partition() < seam && seam <= piece.end().partition()) {
+                into.add(piece.select(run -> run.partition() < seam));
+                into.add(piece.select(run -> run.partition() >= seam));
+                return;
+            }
+        }
+        into.add(piece);
     }
 
     void onNews(News news) {

@@ -242,7 +242,7 @@ public final class Groups {
             List<Cursor> checkpoints = status.streams().stream()
                     .map(stream -> requireNonNull(stream.cursor()))
                     .toList();
-            List<Cursor> skips = status.skips().stream().map(Skip::change).toList();
+            List<Cursor> skips = status.skippedChanges();
             if (status.group().kind() == Kind.WHOLE_FEED) {
                 ReadOptions options =
                         ReadOptions.feed(status.group().feeds().get(0)).from(Start.after(checkpoints));

@@ -112,9 +112,11 @@ final class HeldStream {
         return done != null && done.compareTo(cursor) >= 0;
     }
 
-    Report report() {
+    /** The coordinator checks for itself a cursor from before the last of so many recoveries. If that is lost, the doctor can then say so. */
+    Report report(int recoveries) {
+        boolean isWithheld = isUnconfirmed && done != null && done.recoveries() >= recoveries;
         return new Report(
-                grant.stream(), grant.epoch(), tenure, isUnconfirmed ? null : progress(), waitingAt, busyThrough);
+                grant.stream(), grant.epoch(), tenure, isWithheld ? null : progress(), waitingAt, busyThrough);
     }
 
     /** Once the last change is done, so are the empty batches after it, without the consumer having to save them. */

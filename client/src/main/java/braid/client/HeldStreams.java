@@ -33,6 +33,7 @@ final class HeldStreams {
 
     private int streamsKnown;
     private int streamsInGroup;
+    private int recoveries;
     private boolean moreToCome = true;
     private boolean choresMayBeDue;
 
@@ -53,6 +54,7 @@ final class HeldStreams {
         choresMayBeDue |= moreToCome != synced.moreToCome() || streamsInGroup != synced.streams();
         moreToCome = synced.moreToCome();
         streamsInGroup = synced.streams();
+        recoveries = synced.recoveries();
         return choresMayBeDue;
     }
 
@@ -65,7 +67,7 @@ final class HeldStreams {
     }
 
     synchronized List<Report> reports() {
-        return granted.values().stream().map(HeldStream::report).toList();
+        return granted.values().stream().map(holding -> holding.report(recoveries)).toList();
     }
 
     synchronized int streamsKnown() {

@@ -1,5 +1,11 @@
 package braid.client;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Objects;
+import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.Report;
+import braid.model.Cursor;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -23,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}, {@link #onPoll()}, {@link #obstacle()} and {@link #mayDeliver}. */
 final class Membership {
+    private static final long SKIPS_MICROS = 2_500_000;
+
     private record Commit(List<HeldStream> held, CompletableFuture<Void> result, long deadline) {}
 
     private final Nodes nodes;
@@ -45,6 +53,9 @@ final class Membership {
 
     private boolean joined;
     private boolean syncIsDue;
+    private boolean rejoinIsDue;
+    private boolean watchesSkips;
+    private Set<Cursor> durable = Set.of();
     private boolean leaving;
     private @Nullable CompletableFuture<Void> left;
     private @Nullable BraidException ended;
@@ -173,12 +184,15 @@ final class Membership {
 
     private void sync() {
         syncIsDue = false;
+        if (rejoinIsDue) {
+            rejoin();
+        }
         if (!joined || nodes.isClosed()) {
             return;
         }
-        awaitsPoll = !leaving && commits.isEmpty() && loop.nowMicros() - polledAt > options.pollTimeoutMicros;
-        if (awaitsPoll) {
-            intake.inbox.nudge(); // One that only waits for a batch polls now, long before its session ends.
+        if (!leaving && mustAwaitPoll() && !hasProgressToCommit()) {
+            boolean isHeld = hasLease() && commits.stream().noneMatch(commit -> holdings.isAnyFenced(commit.held));
+            settle(List.copyOf(commits), isHeld ? null : fenced());
             return;
         }
         boolean leaseRunsOut = leaseEnd < loop.nowMicros() + member.sessionMillis() * 1000L / 2;
@@ -214,6 +228,9 @@ final class Membership {
                     onSynced(synced, sentAt);
                     joined = purpose != Purpose.LEAVE;
                     settle(covered, synced.committed() ? null : fenced());
+                    if (purpose == Purpose.COMMIT && synced.committed()) {
+                        durable = progressIn(sync.reports());
+                    }
                     if (number == latest) {
                         route = nodes.route(options.reading.via);
                         syncSoon();
@@ -227,6 +244,49 @@ final class Membership {
                         onRefused(refusal);
                     }
                 });
+    }
+
+    /** Returns whether the poll timeout has passed. The worker then sends nothing that would keep it in the group. */
+    private boolean mustAwaitPoll() {
+        awaitsPoll = loop.nowMicros() - polledAt > options.pollTimeoutMicros;
+        if (awaitsPoll) {
+            intake.inbox.nudge(); // One that only waits for a batch polls now, long before its session ends.
+            watchSkips();
+        }
+        return awaitsPoll;
+    }
+
+    /** Without a poll there is only so much progress, so such commits cannot keep the streams for good. */
+    private boolean hasProgressToCommit() {
+        return !commits.isEmpty() && !durable.containsAll(progressIn(holdings.reports()));
+    }
+
+    private static Set<Cursor> progressIn(List<Report> reports) {
+        return reports.stream().map(Report::done).filter(Objects::nonNull).collect(Collectors.toSet());
+    }
+
+    /** The worker may be stuck on a bad change, of which a skip must still free it. */
+    private void watchSkips() {
+        if (watchesSkips) {
+            return;
+        }
+        watchesSkips = true;
+        Runnable again = () -> loop.schedule(SKIPS_MICROS, () -> {
+            watchesSkips = false;
+            if (awaitsPoll && !leaving && !nodes.isClosed()) {
+                watchSkips();
+            }
+        });
+        Futures.whenDone(
+                loop,
+                nodes.call(new ShowGroup(options.group), options.reading.via),
+                status -> {
+                    if (awaitsPoll) {
+                        intake.scan.setSkips(status.skippedChanges());
+                    }
+                    again.run();
+                },
+                refusal -> again.run());
     }
 
     private void onSynced(Synced synced, long sentAt) {
@@ -279,7 +339,8 @@ final class Membership {
     }
 
     private void rejoin() {
-        if (leaving) {
+        rejoinIsDue = !leaving && mustAwaitPoll();
+        if (leaving || rejoinIsDue) {
             return;
         }
         Futures.whenDone(loop, join(null), done -> {}, refusal -> {

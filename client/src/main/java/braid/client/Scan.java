@@ -59,7 +59,7 @@ public final class Scan {
                 ? List.of()
                 : all.stream()
                         .filter(skip -> skip.feedIdentity() == feed.identity()
-                                && skip.recoveries() == page.lineage().recoveries())
+                                && skip.lineage().isSameHistoryAs(page.lineage()))
                         .map(Cursor::position)
                         .filter(at -> page.from().isBefore(at) && !page.to().isBefore(at))
                         .toList();

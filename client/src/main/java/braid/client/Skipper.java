@@ -67,6 +67,7 @@ final class Skipper {
         boolean isPast = status.isPast(skip) && status.group().kind() != Kind.OWN_CURSORS;
         boolean isRepeat = status.skips().stream()
                 .anyMatch(known -> known.isOfSameChange(skip)
+                        && known.change().recoveries() == skip.change().recoveries()
                         && (deadLetters.isEmpty() || deadLetters.equals(known.deadLetters())));
         if (isRepeat || isPast) {
             return completedFuture(new Skipped(

@@ -123,15 +123,17 @@ final class GroupDoctor {
                     GroupProbe.isMarkedStopped(lost.get(0).status())
                             ? "Check the group's copy, then run 'braid group resume %s', or seek to a time before the loss. Repeat any seek or drop that was lost."
                                     .formatted(shellWord(name))
-                            : "Stop its workers, check the group's copy, then run '%s', or seek to a time before the loss."
-                                    .formatted(seekToEarliest(lost)));
+                            : hasOwnCursors()
+                                    ? rebuildCopy()
+                                    : "Stop its workers, check the group's copy, then run '%s', or seek to a time before the loss."
+                                            .formatted(seekToEarliest(lost)));
         } else if (!expired.isEmpty()) {
             add(
                     CRITICAL,
                     Ailment.GROUP_EXPIRED,
                     "Retention has removed changes of " + nameOf(expired) + " that the group had not processed."
                             + (isKafka() ? " Its consumers get TOPIC_AUTHORIZATION_FAILED." : ""),
-                    "Stop its workers, reload the group's copy, then run '%s'. If nobody needs the group, run 'braid group drop %s'."
+                    hasOwnCursors() ? rebuildCopy() : "Stop its workers, reload the group's copy, then run '%s'. If nobody needs the group, run 'braid group drop %s'."
                             .formatted(seekToEarliest(expired), shellWord(name)));
         } else if (!expiring.isEmpty()) {
             long left =
@@ -221,6 +223,16 @@ final class GroupDoctor {
                         ? ". If it is the load, add consumers, up to one for each partition. A resize does not change a topic:"
                                 + " for more partitions, make another feed over the same tables with 'braid feed create'."
                         : ". If it is the load, add workers, and streams for them with 'braid feed resize'.");
+    }
+
+    private boolean hasOwnCursors() {
+        return progress.group().kind() == Kind.OWN_CURSORS;
+    }
+
+    /** No seek reaches the cursors in the workers' database. */
+    private String rebuildCopy() {
+        return "Stop its workers, empty their copy and delete its cursors, run 'braid group drop %s', and start them again."
+                .formatted(shellWord(name));
     }
 
     private String seekToEarliest(List<Stream> streams) {

@@ -73,6 +73,11 @@ public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
                                 || position.equals(Position.passed(snapshotStamp() - 1))));
     }
 
+    /** Returns whether one position of one view is the same change under both. An equal epoch proves that across any recoveries. */
+    public boolean isSameHistoryAs(Lineage other) {
+        return recoveries == other.recoveries || (hasEpoch() && leaderEpoch == other.leaderEpoch);
+    }
+
     public boolean hasEpoch() {
         return leaderEpoch != UNKNOWN_EPOCH;
     }

@@ -15,7 +15,8 @@ import java.util.function.Predicate;
  * body, so that nodes number, choose and merge pieces without expanding them.
  *
  * <p>Until it is packed for a page, a piece has one stamp and neighbouring partitions of one table. No other piece's
- * change then sorts between two of its own, and sorting pieces merges streams.
+ * change then sorts between two of its own, and sorting pieces merges streams. The exception is a table that {@linkplain Table#wraps
+ * wraps}, whose pieces a merger divides first.
  *
  * @param stamp of the first run
  * @param partition of the first run

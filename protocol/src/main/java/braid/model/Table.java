@@ -70,6 +70,11 @@ public record Table(
         return new Table(id, name, more, delimiter, shards, ranges, evenRanges, pinned);
     }
 
+    /** Returns whether its partitions begin at a slot in the middle, so that they do not rise with their slots. */
+    public boolean wraps() {
+        return ranges == 0 && turn() > 0;
+    }
+
     /** Returns whether the table lacks a partition that a newer copy of the catalog may have. */
     public boolean mayGain(int partition) {
         return pinned && partition >= partitions && partition < Limits.STREAMS;

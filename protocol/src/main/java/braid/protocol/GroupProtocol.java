@@ -403,11 +403,15 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** {@code skips} are those that the group's readers follow. With own cursors, they include passed ones. */
+    /** {@code skips} are those that the group's readers follow. They include passed ones, until a seek. */
     @Tag(188)
     public record GroupStatus(GroupSummary group, List<StreamStatus> streams, List<Skip> skips) implements Message {
         public GroupStatus with(List<StreamStatus> others) {
             return new GroupStatus(group, others, skips);
+        }
+
+        public List<Cursor> skippedChanges() {
+            return skips.stream().map(Skip::change).toList();
         }
 
         /** A Kafka group's skip is pending until it commits a later record, since a consumer may still be stuck on the skipped one. */

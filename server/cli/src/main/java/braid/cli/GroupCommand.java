@@ -236,7 +236,7 @@ final class GroupCommand {
                                 new Resumed(force, stopped),
                                 names.isEmpty() ? "No group is stopped." : "None of these is stopped.");
             } else if (force) {
-                resume(client, stopped);
+                resume(client, stopped, chosen.stream().anyMatch(group -> group.kind() == Kind.OWN_CURSORS && stopped.contains(group.name())));
             } else {
                 output().print(
                                 new Resumed(false, stopped),
@@ -247,7 +247,7 @@ final class GroupCommand {
         }
 
         /** One group's refusal keeps no other stopped. */
-        private void resume(BraidClient client, List<String> stopped) {
+        private void resume(BraidClient client, List<String> stopped, boolean anyHasOwnCursors) {
             List<String> resumed = new ArrayList<>();
             StringBuilder refusals = new StringBuilder();
             ErrorCode code = null;
@@ -266,7 +266,8 @@ final class GroupCommand {
                                             : refusal.getMessage());
                 }
             }
-            output().print(new Resumed(true, resumed), "Resumed " + Words.count(resumed.size(), "group") + ".");
+            output().print(new Resumed(true, resumed), "Resumed " + Words.count(resumed.size(), "group") + "."
+                    + (anyHasOwnCursors ? " A worker whose own cursor was lost is still refused; 'braid doctor' then names the remedy." : ""));
             if (code != null) {
                 throw new BraidException(code, "These groups are still stopped:" + refusals);
             }

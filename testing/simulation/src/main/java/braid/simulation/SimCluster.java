@@ -181,6 +181,29 @@ public final class SimCluster {
                 .get(0);
     }
 
+    /** Makes a table as releases up to 0.3.0 did, whose partitions begin at one of the shards and wrap around. */
+    public Table createWrappedTable(String name, int partitions, String delimiter) {
+        Table made = createTable(name, partitions, delimiter, 1);
+        Table wrapped = new Table(made.id(), name, partitions, delimiter, made.shards());
+        Feed feed = Feed.create(made.id(), feed(made.id()).identity(), name, List.of(wrapped), List.of(), 1);
+        BooleanSupplier isKnown = () -> nodes.stream()
+                .allMatch(node -> !node.isRunning()
+                        || wrapped.equals(node.node().context().catalog().table(made.id())));
+        while (!isKnown.getAsBoolean()) {
+            leaderOf(Catalog.SHARD).ifPresent(leader -> {
+                var unused = leader.node().control().editor().decide(draft -> {
+                    var before = leader.node().context().catalog().get(Schema.FEED, made.id());
+                    draft.put(Schema.FEED, made.id(), requireNonNull(before).with(feed.withLayouts(List.of())));
+                    return true;
+                });
+            });
+            world.runFor(Duration.ofMillis(200));
+        }
+        feeds.remove(made.id());
+        remember(feed);
+        return wrapped;
+    }
+
     public Feed createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
         return remember(world.await(operator.admin().unaligned().createFeed(name, tables, prefixes, streams)));
     }

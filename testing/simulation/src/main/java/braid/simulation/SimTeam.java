@@ -43,6 +43,10 @@ public final class SimTeam {
     private final @Nullable Database database;
     private final Set<Write> processed = new HashSet<>();
     private final TeamLosses losses;
+
+    /** By stream, the highest epoch in which any worker has processed it. */
+    private final Map<Integer, Long> epochs = new HashMap<>();
+
     private TeamLog log;
 
     public SimTeam(SimCluster cluster, String name, Feed feed, boolean ownCursors) {
@@ -210,6 +214,11 @@ public final class SimTeam {
             int stream = batch.stream();
             long epoch = batch.epoch();
             held.put(stream, epoch);
+            check(
+                    epochs.merge(stream, epoch, Math::max) == epoch || cluster.history.loss() != null,
+                    "A worker was given a batch after its successor was",
+                    name,
+                    stream);
             for (Change change : batch) {
                 Write write = cluster.identify(change);
                 check(processed.add(write) || database == null, "A fenced database got a change twice", name, write);

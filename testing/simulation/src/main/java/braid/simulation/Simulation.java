@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.SplittableRandom;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Balancing;
@@ -50,6 +51,7 @@ public final class Simulation {
     private final Consumer<String> log;
     private final long initAfterMicros;
     private final SimCluster cluster;
+    private final boolean hasWrappedTable;
     private final boolean hasRollout;
     private final boolean hasErasures;
     private final List<SimHost> clients = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class Simulation {
         this.initAfterMicros = pick(0, 0, 0, 4_000_000);
         this.cluster =
                 new SimCluster(world, randomPlan(RangeMoves.areIn(seed), Balance.scalesIn(seed)), initAfterMicros);
+        this.hasWrappedTable = new SplittableRandom(seed).nextInt(3) == 0;
         this.hasRollout = Rollout.isIn(seed);
         this.hasErasures = ErasedPeople.areIn(seed);
     }
@@ -87,7 +90,9 @@ public final class Simulation {
             faults.heal();
         }
         List<Table> tables = List.of(
-                cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
+                hasWrappedTable
+                        ? cluster.createWrappedTable("orders", pick(1, 7, 60, 3_000), "")
+                        : cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
                 PinnedReaders.createTable(cluster, "events", pick(1, 2, 5)));
         Feed changes =

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.time.Duration;
 import braid.client.GroupOptions;
 import braid.model.Feed;
 import braid.testing.SimHost;
@@ -18,6 +19,9 @@ final class Turnover implements Readers {
     private final boolean automatic;
     private final int size;
     private final List<SimTeam.Worker> seats = new ArrayList<>();
+
+    /** Those that run on beside their successors, as in a rolling deployment. */
+    private final List<SimTeam.Worker> replaced = new ArrayList<>();
 
     /** Starts the workers, and keeps their machines in {@code clients}. */
     Turnover(SimCluster cluster, Feed feed, List<SimHost> clients, Consumer<String> log) {
@@ -38,16 +42,17 @@ final class Turnover implements Readers {
     public void disturb() {
         int seat = random.nextInt(size);
         SimTeam.Worker worker = seats.get(seat);
-        int choice = random.nextInt(5);
-        log.accept(List.of("crashes: ", "leaves: ", "goes on: ", "stalls: ", "stalls: ")
+        int choice = random.nextInt(6);
+        log.accept(List.of("crashes: ", "leaves: ", "gets a successor: ", "goes on: ", "stalls: ", "stalls: ")
                         .get(choice)
                 + worker);
         switch (choice) {
             case 0 -> worker.crash();
             case 1 -> worker.leave();
-            default -> worker.setStalled(choice > 2);
+            case 2 -> replaced.add(worker);
+            default -> worker.setStalled(choice > 3);
         }
-        if (choice < 2) {
+        if (choice < 3) {
             seats.set(seat, hire(seat));
         }
     }
@@ -55,6 +60,8 @@ final class Turnover implements Readers {
     @Override
     public void settle() {
         seats.forEach(worker -> worker.setStalled(false));
+        replaced.forEach(SimTeam.Worker::leave);
+        replaced.clear();
     }
 
     @Override
@@ -69,7 +76,9 @@ final class Turnover implements Readers {
 
     private SimTeam.Worker hire(int seat) {
         UnaryOperator<GroupOptions> choice = options -> automatic ? options : options.share(seat, size);
-        SimTeam.Worker worker = team.addWorker(choice);
+        boolean timesOut = random.nextBoolean();
+        SimTeam.Worker worker =
+                team.addWorker(options -> choice.apply(timesOut ? options.pollTimeout(Duration.ofSeconds(1)) : options));
         clients.add(worker.host);
         return worker;
     }

@@ -104,7 +104,7 @@ class MembershipTest {
     }
 
     @Test
-    void aLaterChoiceTakesAStreamFromAMemberThatThenCannotCommitIt() {
+    void aLaterChoiceTakesAStreamOnceItsHoldersSessionEndsAndThatCannotCommitIt() {
         Worker old = team.hireFor(0);
         rig.runFor(500);
         old.stall();
@@ -113,13 +113,15 @@ class MembershipTest {
         old.host.pause();
         Worker heir = team.hireFor(0);
         heir.stall();
-        rig.runFor(2000);
+        rig.runFor(7000);
+        assertThat(rig.show(team).streams().get(0).worker()).isEqualTo(old.host.name());
+        rig.runFor(4000);
         assertThat(rig.show(team).streams().get(0).worker()).isEqualTo(heir.host.name());
 
         old.source.done(inHand.cursor());
         CompletableFuture<Void> commit = old.source.commit();
         old.host.resume();
-        rig.assertRefused(ErrorCode.FENCED, "another worker", commit);
+        rig.assertRefused(ErrorCode.FENCED, "no longer in group", commit);
         assertThat(rig.lagOf(rig.show(team))).isEqualTo(rig.writtenAt.size());
     }
 

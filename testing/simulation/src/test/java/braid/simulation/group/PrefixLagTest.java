@@ -65,6 +65,18 @@ class PrefixLagTest extends Story {
         assertThat(lag("search").problem()).contains("retention has removed");
     }
 
+    @Test
+    void theRowsOfASnapshotThatAreStillToComeCount() {
+        startWith(Policy.DEFAULT);
+        world.await(cluster.operator.admin().keepLatest("stock"));
+        write(100, "mine/");
+        Change first = read(ReadOptions.feed("mine").from(Start.snapshot()).untilNow()).get(0);
+
+        world.await(cluster.operator.groups().seek("search", Start.after(first.cursor())));
+
+        assertThat(lag("search").changes()).isEqualTo(99);
+    }
+
     private void startWith(Policy policy) {
         start(new Plan(3, 2, policy, tuning(200_000, 4, 64 << 10, 1 << 20)), 1, 1);
         stock = cluster.createTable("stock", 1, "/");

@@ -199,7 +199,7 @@ class SkipTest {
         GroupRecord stored = GroupRegister.decode(
                 GroupRegister.allIn(rig.leadingShardOf("search")).get(0));
         assertThat(stored.skips()).hasSize(1);
-        assertThat(Skips.inForce(stored, 0)).isEmpty();
+        assertThat(Skips.withoutPassed(stored).skips()).isEmpty();
     }
 
     @Test

@@ -124,9 +124,9 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void aSuccessorThatTookACrashedWorkersStreamsAtOnceIsTold() {
+    void aSuccessorThatHasChosenACrashedWorkersStreamsIsTold() {
         start(6, 2, 20, 2);
-        SimNode survivor = processWhatWillBeLost(join(options(3_600)));
+        SimNode survivor = processWhatWillBeLost(join(options(20)));
         machine.crash();
         http.loseAllBut(survivor);
 

@@ -1,5 +1,7 @@
 package braid.simulation.loss;
 
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Ailment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -48,6 +50,35 @@ final class WorkersOfALostHistoryTest extends Story {
 
         assertThat(errors).containsOnly(ErrorCode.CURSOR_UNSAFE);
         assertThat(processed).isEmpty();
+    }
+
+    @Test
+    void theDoctorNamesAGroupWhoseOwnCursorIsLostAndTheRemedyWorks() {
+        start(3, 2, 20, 1);
+        Cursor[] saved = {null};
+        GroupOptions own = options().ownCursors((stream, epoch) -> saved[0]);
+        world.await(world.await(cluster.operator.joinAsync(own)).leave());
+        List<SimDisk.Image> backup = backUp();
+        put("key", "lost");
+        saved[0] = read(ReadOptions.feed("changes").streams(0).untilNow()).get(0).cursor();
+        restore(backup, Duration.ZERO);
+        world.await(cluster.operator.admin().acceptNewGroups());
+        GroupWorker refused = world.await(cluster.operator.joinAsync(own));
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> await(() -> refused.poll() != null));
+        world.await(refused.leave().exceptionally(why -> null));
+        pass(35);
+
+        assertThat(world.await(cluster.operator.call(new Diagnose())).findings())
+                .filteredOn(finding -> finding.ailment() == Ailment.GROUP_UNSAFE)
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.remedy()).contains("braid group drop team"));
+
+        saved[0] = null;
+        world.await(cluster.operator.groups().drop("team"));
+        work(own);
+        put("key", "newer");
+        pass(2);
+        assertThat(processed).containsExactly("newer");
     }
 
     @Test

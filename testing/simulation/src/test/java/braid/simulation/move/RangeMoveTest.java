@@ -58,6 +58,23 @@ class RangeMoveTest extends Story {
     }
 
     @Test
+    void aShardWithBothEndsOfAWrappedTableHidesNoChangeOfTheShardsBetween() {
+        start(5, 3, 1, 1);
+        orders = cluster.createWrappedTable("old", 60, "");
+        changes = cluster.createFeed("all", List.of("old"), List.of(), 1);
+        assertThat(orders.slotOf(0)).isPositive();
+        move(List.of(0, 1, 2), 2);
+        SimReader team = team().open();
+
+        for (int round = 0; round < 20; round++) {
+            save(200, i -> "key" + i);
+        }
+
+        assertThat(readToEnd(reader()).changes).hasSameElementsAs(cluster.history.writes());
+        awaitCaughtUp(team);
+    }
+
+    @Test
     void noHistoryIsCopiedAndSequenceNumbersGoOn() {
         start(6, 1, 60, 1);
         save(500, i -> "key" + i % 5);
