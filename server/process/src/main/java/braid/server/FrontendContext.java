@@ -1,5 +1,6 @@
 package braid.server;
 
+import java.util.concurrent.Callable;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -149,6 +150,12 @@ public final class FrontendContext {
         BraidClient.Builder builder =
                 BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
         return isSecured() && token.equals(ownToken()) ? builder.withoutAddressSearch() : builder;
+    }
+
+    /** Runs a job on the node's thread of this name. The answer comes on the loop. */
+    public <T> CompletableFuture<T> onThread(String name, Callable<T> job) {
+        return atNode(() -> shared.node.context().host().worker(name).submit(job))
+                .whenCompleteAsync((done, failure) -> {}, loop);
     }
 
     public void onProducerDropped() {

@@ -1,5 +1,7 @@
 package braid.kafka.group;
 
+import java.util.concurrent.CompletionException;
+import braid.link.Futures;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -61,7 +63,8 @@ public final class ConsumerHeartbeat {
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> KafkaErrors.orElse(
                         call.request().memberEpoch() == JOINING ? heartbeat.join() : heartbeat.goOn(),
-                        heartbeat::refusalOfTopic));
+                        heartbeat::refusalOfTopic))
+.exceptionally(heartbeat::refusalOfPattern);
     }
 
     private Optional<ConsumerGroupHeartbeatResponseData> refusalOfRequest() {
@@ -75,13 +78,18 @@ public final class ConsumerHeartbeat {
         if (assignor != null && !assignor.equals(Assignor.UNIFORM) && !assignor.equals(Assignor.RANGE)) {
             return Optional.of(refusal(Errors.UNSUPPORTED_ASSIGNOR, "Braid has the assignors uniform and range."));
         }
-        return Optional.ofNullable(request.subscribedTopicRegex())
-                .flatMap(Subscription::faultOf)
-                .map(why -> refusal(Errors.INVALID_REGULAR_EXPRESSION, why));
+        return Optional.empty();
+    }
+
+    private ConsumerGroupHeartbeatResponseData refusalOfPattern(Throwable failure) {
+        if (Futures.cause(failure) instanceof TopicPattern.Invalid why) {
+            return refusal(Errors.INVALID_REGULAR_EXPRESSION, String.valueOf(why.getMessage()));
+        }
+        throw new CompletionException(Futures.cause(failure));
     }
 
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> join() {
-        return Subscription.NONE.updatedBy(request).resolve(call.caller()).thenCompose(subscription -> {
+        return Subscription.NONE.updatedBy(request).resolve(call.context(), call.caller()).thenCompose(subscription -> {
             Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
             return admit(profile, (stored, line) -> {
                 if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
@@ -115,7 +123,7 @@ public final class ConsumerHeartbeat {
                 return withMember((group, same) -> reconcile(group, same, latest));
             }
             return KafkaErrors.orElse(
-                    asked.resolve(call.caller())
+                    asked.resolve(call.context(), call.caller())
                             .thenCompose(found -> withMember((group, same) -> reconcile(group, same, found))),
                     this::refusalOfTopic);
         });
@@ -127,7 +135,7 @@ public final class ConsumerHeartbeat {
         long now = call.loop().nowMicros();
         if (member.lookup == null && (known.regex().isEmpty() || now - member.lookedUpAt >= PATTERN_LOOKUP_MICROS)) {
             member.lookedUpAt = now;
-            member.lookup = known.resolve(call.caller());
+            member.lookup = known.resolve(call.context(), call.caller());
         }
         CompletableFuture<Subscription> lookup = member.lookup;
         if (lookup == null || !lookup.isDone()) {

@@ -1,5 +1,6 @@
 package braid.kafka.group;
 
+import braid.server.FrontendContext;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.KafkaErrors;
@@ -9,8 +10,6 @@ import braid.kafka.group.Assignment.Topic;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,12 +34,6 @@ record Subscription(
         List<Sized> topics) {
     static final Subscription NONE = new Subscription(List.of(), "", "", null, List.of());
 
-    /** RE2 matches in linear time, but its program has a copy for each repetition, and its parser recurses. */
-    private static final int MAX_REGEX_SIZE = 20_000;
-
-    private static final int MAX_REGEX_GROUPS = 256;
-    private static final Pattern REPETITION = Pattern.compile("(\\)?)\\{(?:\\d+,)?(\\d{1,4}),?\\}");
-
     record Sized(Topic topic, int partitions) {}
 
     /** A heartbeat has only what has changed. */
@@ -55,26 +48,8 @@ record Subscription(
                 topics);
     }
 
-    /** Returns what is wrong with a pattern, if anything. */
-    static Optional<String> faultOf(String regex) {
-        double size = regex.length();
-        for (var repetition = REPETITION.matcher(regex); repetition.find(); ) {
-            int times = Math.max(1, Integer.parseInt(repetition.group(2)));
-            size = repetition.group(1).isEmpty() ? size + times : size * times;
-        }
-        if (size > MAX_REGEX_SIZE || regex.chars().filter(each -> each == '(').count() > MAX_REGEX_GROUPS) {
-            return Optional.of("The pattern is too large.");
-        }
-        try {
-            Pattern.compile(regex);
-            return Optional.empty();
-        } catch (PatternSyntaxException invalid) {
-            return Optional.of(String.valueOf(invalid.getMessage()));
-        }
-    }
-
-    /** Looks the topics up. Refuses if one that is named may not be seen. */
-    CompletableFuture<Subscription> resolve(Caller caller) {
+    /** Looks the topics up. Refuses if one that is named may not be seen, and fails for a {@linkplain TopicPattern.Invalid bad pattern}. */
+    CompletableFuture<Subscription> resolve(FrontendContext context, Caller caller) {
         CompletableFuture<List<Optional<Feed>>> named = Futures.all(names.stream()
                 .map(name -> KafkaErrors.orElse(caller.topic(name).thenApply(Optional::of), why -> {
                     if (why.code() != ErrorCode.NOT_FOUND && why.code() != ErrorCode.INVALID_ARGUMENT) {
@@ -84,7 +59,7 @@ record Subscription(
                 }))
                 .toList());
         return named.thenCombine(
-                matches(caller),
+                matches(context, caller),
                 (some, more) -> new Subscription(
                         names,
                         regex,
@@ -97,16 +72,14 @@ record Subscription(
                                 .toList()));
     }
 
-    private CompletableFuture<List<Feed>> matches(Caller caller) {
+    private CompletableFuture<List<Feed>> matches(FrontendContext context, Caller caller) {
         if (regex.isEmpty()) {
             return completedFuture(List.of());
         }
-        Pattern pattern = Pattern.compile(regex);
         return caller.client
                 .admin()
                 .list()
-                .thenApply(feeds -> feeds.stream()
-                        .filter(feed -> feed.hasTopic() && pattern.matches(feed.name()))
-                        .toList());
+                .thenCompose(feeds -> TopicPattern.select(
+                        context, regex, feeds.stream().filter(Feed::hasTopic).toList()));
     }
 }

@@ -1,5 +1,9 @@
 package braid.kafka.group;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.MethodSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -201,11 +205,37 @@ class ConsumerProtocolTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(", "((a{1000}){1000}){1000}"})
+    @MethodSource("badPatterns")
     void aBadPatternIsRefused(String pattern) {
         try (var consumer = member("patterns")) {
             consumer.subscribe(new SubscriptionPattern(pattern));
             assertThatThrownBy(() -> TestCluster.take(consumer, 1)).isInstanceOf(InvalidRegularExpression.class);
+        }
+    }
+
+    static List<String> badPatterns() {
+        return List.of(
+                "(",
+                "((a{1000}){1000}){1000}",
+                "((a{1000})\\Q\\E{1000})\\Q\\E{1000}",
+                "((a{1000})(?i){1000})(?s){1000}",
+                "(?i)[a-\\x{10ffff}]");
+    }
+
+    @Test
+    void aPatternThatRecursesDeeplyEndsNoNode() {
+        cluster.createTable("deep", 1);
+        cluster.write("deep", 0, 1);
+        try (var consumer = member("deep", "auto.offset.reset", "earliest")) {
+            consumer.subscribe(new SubscriptionPattern("x?".repeat(9_000) + "deep"));
+            assertThat(catchThrowable(() -> TestCluster.take(consumer, 1)))
+                    .as("whether the stack is enough depends on the compiler")
+                    .matches(refusal -> refusal == null || refusal instanceof InvalidRegularExpression);
+        }
+        try (var consumer = member("wide", "auto.offset.reset", "earliest")) {
+            consumer.subscribe(new SubscriptionPattern(
+                    IntStream.range(0, 500).mapToObj(n -> n + "-topic|").collect(joining()) + "deep"));
+            assertThat(TestCluster.take(consumer, 1)).hasSize(1);
         }
     }
 
