@@ -77,8 +77,10 @@ final class HealthSample {
         return leaders.get(shard);
     }
 
-    boolean isLed(int shard) {
-        return byShard.containsKey(shard);
+    /** Returns whether a shard's leader has answered, and has trimmed nothing beyond a stamp. */
+    boolean isUntrimmedAfter(int shard, long stamp) {
+        Led led = byShard.get(shard);
+        return led != null && led.trimmedThrough() <= stamp;
     }
 
     /** Returns the least age at which a size has trimmed some tables in a shard, as far as its leader has said. */

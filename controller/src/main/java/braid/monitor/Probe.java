@@ -189,7 +189,7 @@ final class Probe {
     }
 
     private boolean isCalm() {
-        return !shards.replicas().isDiskFull() && replicas().allMatch(Probe::isCalm);
+        return !shards.replicas().isDiskFull() && !shards.replicas().isDiskHung() && shards.held().isEmpty() && replicas().allMatch(Probe::isCalm);
     }
 
     private List<Led> describe(List<Shard> led) {
@@ -212,10 +212,11 @@ final class Probe {
     /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
     private Led describe(Shard shard) {
         RetentionRules rules = catalog.rules();
-        if (rules == null || !rules.limitAnySize()) {
-            return new Led(shard.id(), Long.MAX_VALUE, List.of());
-        }
         TableStamps trims = shard.logs().history().trims();
+        long trimmedThrough = context.peers().links().hello().clusterVersion() >= Led.TRIMS_SINCE ? trims.highest() : 0;
+        if (rules == null || !rules.limitAnySize()) {
+            return new Led(shard.id(), Long.MAX_VALUE, List.of(), trimmedThrough);
+        }
         Lapse lapse = shard.marks().lapse();
         TableStamps harmless = (lapse == null ? TableStamps.NONE : lapse.byTable())
                 .atLeast(LastSizeLimit.of(shard).trimmedBeforeRaise());
@@ -230,7 +231,7 @@ final class Probe {
                         .filter(table ->
                                 rules.cluster().limitsSize() || rules.of(table).limitsSize())
                         .mapToObj(table -> new Kept(table, ageOf.applyAsLong(trims.of(table))))
-                        .toList());
+                        .toList(), trimmedThrough);
     }
 
     private long nowIn(Shard shard) {

@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.wire.Since;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
@@ -54,8 +55,10 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             long writtenBytesPerSecond)
             implements Message {}
 
-    /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */
-    record Led(int shard, long keptMillis, List<Kept> tables) {}
+    /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. Also the highest stamp trimmed for any reason. */
+    record Led(int shard, long keptMillis, List<Kept> tables, @Since(TRIMS_SINCE) long trimmedThrough) {
+        static final int TRIMS_SINCE = 9;
+    }
 
     record Kept(int table, long millis) {}
 

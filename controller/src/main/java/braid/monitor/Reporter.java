@@ -34,6 +34,9 @@ final class Reporter {
     /** While all is calm, the page asks only the leaders each second, and every node this rarely. */
     private static final long CALM_AGE_MICROS = 10_000_000;
 
+    /** A sighting does not show every trouble that a survey does. */
+    private static final long CONFIRMED_AGE_MICROS = 30_000_000;
+
     private static final long PAGE_AGE_MICROS = 1_900_000;
     private static final long PAGE_PATIENCE_MICROS = 400_000;
     private static final long METRICS_AGE_MICROS = 10_000_000;
@@ -155,14 +158,11 @@ final class Reporter {
                                         asked.join().orElse(List.of()))));
     }
 
-    /** A survey of all replicas costs more than all the rest, so a healthy one stands for as long as sightings agree. */
+    /** A survey of all replicas costs more than all the rest, so a healthy one stands longer while sightings agree. */
     private CompletableFuture<ClusterStatus> statusGiven(HealthSample seen, long maxAgeMicros) {
-        if (lastStatus != null && seen.confirms(lastStatus)) {
-            return CompletableFuture.completedFuture(lastStatus);
-        }
-        return status.withinOrLast(maxAgeMicros, PAGE_PATIENCE_MICROS)
-                .thenCompose(last ->
-                        last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(maxAgeMicros)));
+        long age = lastStatus != null && seen.confirms(lastStatus) ? CONFIRMED_AGE_MICROS : maxAgeMicros;
+        return status.withinOrLast(age, PAGE_PATIENCE_MICROS)
+                .thenCompose(last -> last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(age)));
     }
 
     private long surveyAge(long wantedMicros) {

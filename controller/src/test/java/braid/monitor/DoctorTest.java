@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.client.Start;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -297,6 +298,24 @@ final class DoctorTest {
         Finding finding = ward.only(Ailment.CLOCK_SKEW);
         assertThat(finding.subject()).isEqualTo("node 2");
         assertThat(finding.cause()).contains("behind");
+    }
+
+    @Test
+    void aGroupIsExpiredThoughTheRetentionThatTrimmedItsChangesHasBeenRaisedAgain() {
+        Ward ward = new Ward(3);
+        ward.write(300);
+        ward.world.await(ward.client.groups().checkpoints("search", "changes", Start.latest()));
+        ward.write(300);
+        ward.runFor(35);
+        ward.only(Ailment.GROUP_BEHIND);
+
+        for (Duration retention : List.of(Duration.ofSeconds(10), Duration.ofDays(1))) {
+            var admin = ward.client.admin();
+            ward.world.await(admin.changeSettings(ward.world.await(admin.previewSettings(retention, null, null))));
+            ward.runFor(40);
+        }
+
+        assertThat(ward.findings()).map(Finding::ailment).contains(Ailment.GROUP_EXPIRED);
     }
 
     private static Ward aMinuteAfterAGroupStopped(String group, int changesMissed) {

@@ -116,6 +116,22 @@ final class MonitorTest {
     }
 
     @Test
+    void theMetricsTellOfHungDisksThoughNoLeaderHasChanged() {
+        metrics();
+        ward.runFor(20);
+        assertThat(metrics()).allMatch(metrics -> metrics.cluster().available());
+
+        IntStream.range(0, 3).forEach(node -> ward.host(node).disk().setStalled(true));
+        var unused = ward.client.writer().put("orders", "key", "v");
+        for (int scrape = 0; scrape < 4; scrape++) {
+            ward.runFor(15);
+            metrics();
+        }
+
+        assertThat(metrics()).noneMatch(metrics -> metrics.cluster().available());
+    }
+
+    @Test
     void theLagOfAStoppedGroupCountsTheStreamsThatItsFeedHasGainedSince() {
         ward.world.await(ward.work(ward.hire("search", "indexer", 0, 1, 2, 3)).leave());
         ward.runFor(2);

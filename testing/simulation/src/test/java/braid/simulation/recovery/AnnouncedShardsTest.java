@@ -1,5 +1,8 @@
 package braid.simulation.recovery;
 
+import java.util.concurrent.CompletableFuture;
+import braid.monitor.Monitor;
+import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog.Recovery;
@@ -43,6 +46,28 @@ final class AnnouncedShardsTest extends Story {
         pass(5);
 
         assertThat(announce(0)).containsExactly(0, 1);
+    }
+
+    @Test
+    void theMetricsTellOfOneThatIsHeldThoughNoScrapeSawItsRestart() {
+        cutAllPower();
+        assertThat(isAvailable()).isTrue();
+        for (SimNode moved : cluster.replicasOf(1)) {
+            moved.host.kill();
+            moved.host.disk().copyIn(moved.host.disk().copy());
+        }
+        cluster.nodes.forEach(SimNode::startIfDown);
+        pass(30);
+
+        assertThat(isAvailable()).isFalse();
+    }
+
+    private boolean isAvailable() {
+        SimNode scraped = cluster.replicasOf(Catalog.SHARD).get(0);
+        return world.await(CompletableFuture.completedFuture(scraped.node().monitor())
+                        .thenComposeAsync(Monitor::metrics, scraped.host.loop()))
+                .cluster()
+                .available();
     }
 
     /** The third replica runs on, so the shard has no start of all its nodes. But it was cut off, and lacks the write. */
