@@ -65,8 +65,7 @@ public final class Server implements AutoCloseable {
                 .withSpareCores();
         this.data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
-        this.sourceClients =
-                new SourceClients(FrontendContext.nodeAddressIn(file), protection.isOn(), this::newLoopForSources);
+        this.sourceClients = new SourceClients(FrontendContext.nodeAddressIn(file), this::newLoopForSources);
     }
 
     /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */
@@ -173,7 +172,8 @@ public final class Server implements AutoCloseable {
     private void runSources(Node node) {
         ServiceLoader.load(ConnectorProvider.class, Server.class.getClassLoader())
                 .findFirst()
-                .map(provider -> provider.open(config.id(), sourceClients::open))
+                .map(provider -> provider.open(
+                        new ConnectorProvider.Context(config.id(), sourceClients::open, node::clusterVersion, host)))
                 .ifPresent(connector -> host.loop().execute(() -> node.sources().runWith(connector)));
     }
 

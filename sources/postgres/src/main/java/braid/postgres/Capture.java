@@ -25,12 +25,14 @@ public final class Capture {
 
     private final SourceConfig source;
     private final ChangeSink sink;
+    private final SourceMemory memory;
     private final Backfills backfills = new Backfills();
     private final FetchSizes fetchSizes = new FetchSizes();
     private volatile @Nullable String failure;
     private volatile long heldWalBytes;
 
-    public Capture(SourceConfig source, ChangeSink sink) {
+    public Capture(SourceConfig source, ChangeSink sink, SourceMemory memory) {
+        this.memory = memory;
         this.source = source;
         this.sink = sink;
     }
@@ -69,10 +71,10 @@ public final class Capture {
         try {
             Checkpoint start = load(source, sink);
             Checkpoints checkpoints = new Checkpoints(sink, start);
-            Output output = new Output(sink, start.generation());
+            Handed handed = new Handed(sink);
             while (true) {
                 try {
-                    runSession(output, checkpoints);
+                    runSession(handed, checkpoints);
                 } catch (FetchSizes.Shrunk planned) {
                     LOG.info("The source {} connects again, to copy a table's large rows one at a time", source.name());
                 } catch (SQLException e) {
@@ -96,20 +98,50 @@ public final class Capture {
         return new Status(Optional.ofNullable(failure), heldWalBytes);
     }
 
-    private void runSession(Output output, Checkpoints checkpoints) throws SQLException, InterruptedException {
+    private void runSession(Handed handed, Checkpoints checkpoints) throws SQLException, InterruptedException {
         try (Database catalog = Database.takeOver(source);
                 Database replication = Database.forReplication(source);
                 Database queries = Database.forQueries(source);
-                Rounds rounds = new Rounds(queries, source, fetchSizes)) {
-            SlotStream stream = new SlotStream(replication, catalog, source, checkpoints.saved());
+                Rounds rounds = new Rounds(queries, source, fetchSizes, memory.chunks())) {
+            requireSoundServer(catalog, checkpoints);
             catalog.execute("SET idle_session_timeout = 0");
-            ChangeJson json = new ChangeJson(source, new ValueFormats(catalog));
-            Session session = new Session(stream, rounds, json, output, checkpoints, backfills);
-            failure = null;
-            while (!Thread.interrupted()) {
-                session.step(bytes -> heldWalBytes = bytes);
+            Checkpoint start = checkpoints.saved();
+            ValueFormats formats = new ValueFormats(catalog);
+            ChangeJson json = new ChangeJson(source, formats);
+            try (SlotStream stream = new SlotStream(replication, catalog, source, start, memory.messages());
+                    SlotWatch watch = new SlotWatch(
+                            catalog, replication, source, start, stream.serverPid(), bytes -> heldWalBytes = bytes);
+                    Session session = new Session(
+                            stream, rounds, json, formats, sink, handed, checkpoints, backfills, memory.notes())) {
+                failure = null;
+                follow(session, watch);
             }
-            throw new InterruptedException();
+        }
+    }
+
+    private static void follow(Session session, SlotWatch watch) throws SQLException, InterruptedException {
+        try {
+            while (!Thread.interrupted()) {
+                session.step();
+            }
+        } catch (SQLException e) {
+            watch.throwIfFailed(); // If it has ended the stream, it knows why.
+            throw e;
+        }
+        throw new InterruptedException();
+    }
+
+    /** An earlier release may have followed this server, so its tables are copied once it has been updated. */
+    private static void requireSoundServer(Database database, Checkpoints checkpoints)
+            throws SQLException, InterruptedException {
+        Optional<String> problem = ServerVersion.of(database).problem();
+        if (problem.isPresent()) {
+            Checkpoint copying = checkpoints.saved().copyingAll();
+            if (!copying.equals(checkpoints.saved())) {
+                checkpoints.save(copying);
+                checkpoints.awaitAll();
+            }
+            throw new SourceException(SourceException.Kind.NOT_READY, problem.get());
         }
     }
 

@@ -3,13 +3,13 @@ package braid.postgres;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.LongConsumer;
 
 /** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
-final class Session {
-    /** Also how often the slot is inspected, and a checkpoint is saved while the stream lags. */
+final class Session implements AutoCloseable {
+    /** Also how often a checkpoint is saved while the stream lags. */
     private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
 
     /** The pause before a chunk that could not be read is asked for again. */
@@ -21,6 +21,8 @@ final class Session {
     private final Checkpoint start;
     private final SlotStream stream;
     private final Rounds rounds;
+    private final ValueFormats formats;
+    private final Continuity continuity;
     private final Output output;
     private final Checkpoints checkpoints;
     private final Backfills backfills;
@@ -33,7 +35,6 @@ final class Session {
     private boolean atMarker;
     private boolean chunkFailed;
     private long roundEnded = System.nanoTime() - HEARTBEAT_NANOS;
-    private long inspected = roundEnded;
     private long surveyed = roundEnded;
     private long checkpointed = System.nanoTime();
 
@@ -41,23 +42,28 @@ final class Session {
             SlotStream stream,
             Rounds rounds,
             ChangeJson json,
-            Output output,
+            ValueFormats formats,
+            ChangeSink sink,
+            Handed handed,
             Checkpoints checkpoints,
-            Backfills backfills) {
+            Backfills backfills,
+            Budget notes) {
         this.stream = stream;
         this.rounds = rounds;
-        this.output = output;
+        this.formats = formats;
         this.checkpoints = checkpoints;
         this.backfills = backfills;
         start = checkpoints.saved();
+        continuity = new Continuity(start, handed.highest());
+        output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
-        copier = new Copier(start, output, json, visibility);
+        copier = new Copier(start, output, json, visibility, notes);
         tables = new CapturedTables(start, output, json, copier);
         live = new LiveChanges(output, json, tables, copier);
     }
 
     /** Handles a message, or waits about a millisecond for one. */
-    void step(LongConsumer heldBytes) throws SQLException, InterruptedException {
+    void step() throws SQLException, InterruptedException {
         Optional<PgOutput.Message> message = stream.poll();
         if (message.isPresent()) {
             handle(message.get());
@@ -68,14 +74,15 @@ final class Session {
         }
         rounds.throwIfFailed();
         long now = System.nanoTime();
-        if (now - inspected >= HEARTBEAT_NANOS) {
-            inspected = now;
-            rounds.inspectSlot(start, stream.serverPid(), heldBytes);
-        }
         if (rounds.isIdle() && now - roundEnded >= pauseNanos()) {
             boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
             rounds.start(new Round(UUID.randomUUID().toString(), survey, copier.openWindow(tables.captured())));
         }
+    }
+
+    @Override
+    public void close() {
+        copier.close();
     }
 
     private long pauseNanos() {
@@ -89,47 +96,72 @@ final class Session {
         if (message instanceof PgOutput.RowChange change) {
             live.onRow(change);
         } else if (message instanceof PgOutput.Begin begin) {
+            continuity.onBegin(begin);
             output.begin(begin);
+            formats.onBegin(begin);
             visibility.onSent(begin.xid());
         } else if (message instanceof PgOutput.Commit commit) {
             if (atMarker) {
                 atMarker = false;
                 onMarker(commit);
-            } else if (System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
+            } else if (continuity.isProved()
+                    && output.hasPassedAny()
+                    && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
                 checkpoint(commit);
             }
         } else if (message instanceof PgOutput.Truncate truncate) {
             live.onTruncate(truncate);
         } else if (message instanceof PgOutput.Relation relation) {
             tables.onDescribed(relation);
+        } else if (message instanceof PgOutput.Type type) {
+            formats.onDescribed(type);
         } else if (message instanceof PgOutput.Emitted emitted) {
             atMarker |= rounds.awaits(emitted);
         }
     }
 
     private void onMarker(PgOutput.Commit commit) throws SQLException, InterruptedException {
+        continuity.onOwnMarker();
         Round.Result result = rounds.finish();
-        chunkFailed = copier.hasWork() && result.chunk().isEmpty();
+        visibility.onMarker(result.markerXid(), result.snapshot());
+        if (visibility.hasBarrierPassed(result.snapshot())) {
+            output.onEarlierTransactionsEnded();
+        }
+        chunkFailed = copier.hasWindow() && result.chunk().isEmpty();
         copier.closeWindow(result.chunk());
+        rounds.onChunkSent();
         copier.sweep(tables.captured());
         boolean redefined = false;
         if (result.findings().isPresent()) {
+            Map<String, Table> before = tables.captured();
             redefined = tables.apply(result.findings().get());
+            output.onPublished(publishedSince(before));
             surveyed = System.nanoTime();
         } else if (result.outdated()) {
             tables.wantSurvey();
         }
         List<Backfills.Request> requests = backfills.due(tables.captured());
         requests.forEach(request -> copier.startCopy(request.table()));
-        visibility.onMarker(result.markerXid(), result.snapshot());
+        boolean renumbered = output.upgrade();
         heardThroughMicros = commit.commitMicros();
         checkpoint(commit);
-        // The definitions decide what becomes of the following changes, which must be the same after a crash.
-        if (redefined || !requests.isEmpty()) {
+        // Definitions and numbers decide what becomes of the following changes, which must be the same after a crash.
+        if (redefined || renumbered || !requests.isEmpty()) {
             checkpoints.awaitAll();
             requests.forEach(request -> request.accepted().complete(null));
         }
         roundEnded = System.nanoTime();
+    }
+
+    /** Returns the tables whose copy has just begun, and whose rows the sender may have left out before. */
+    private List<Table> publishedSince(Map<String, Table> before) {
+        return tables.captured().values().stream()
+                .filter(table -> {
+                    Table earlier = before.get(table.id());
+                    return (earlier == null || earlier.membership() != table.membership())
+                            && copier.isCopying(table.id());
+                })
+                .toList();
     }
 
     private void checkpoint(PgOutput.Commit commit) throws InterruptedException {
@@ -143,6 +175,7 @@ final class Session {
                 tables.captured(),
                 tables.suspended(),
                 copier.copies(),
-                copier.rereads()));
+                copier.rereads(),
+                output.numbering()));
     }
 }

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -8,10 +9,14 @@ import java.util.Set;
  * sessions see it, such as while it waits for a standby. A query in between would find the older row.
  *
  * <p>Where the transactions are not known one by one, it sets a barrier: all that began before a marker must have
- * ended. That covers those sent to an earlier connection, and those that wrote to a table before it was published.
+ * ended. That covers those sent to an earlier connection, and those that wrote to a table before its copy began. A sent
+ * transaction is forgotten only once a snapshot has seen it, or the barrier has risen to it.
  */
 final class Visibility {
-    private static final int MOST_TRACKED = 100_000;
+    static final int MOST_TRACKED = 100_000;
+
+    /** Stands for one that is not known yet, and that no snapshot passes. */
+    private static final long NO_BARRIER = Long.MAX_VALUE;
 
     /** The transactions sent that no snapshot has been found to see. */
     private final Set<Integer> unseen = new HashSet<>();
@@ -19,37 +24,82 @@ final class Visibility {
     private boolean barrierWanted = true;
     private long barrier;
 
+    /** Whether there were too many, so that only the highest of them is known until the next marker. */
+    private boolean overflowed;
+
+    private int highestForgotten;
+
     /** What a snapshot has to see. */
     record Demand(long barrier, Set<Integer> transactions) {
+        /** A transaction keeps the lock of each table that it wrote until other sessions see its commit. */
+        private static final String WRITERS = """
+                WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+                SELECT own.transactionid::text::int8 FROM locks held JOIN locks own USING (virtualtransaction)
+                WHERE held.relation = ? AND held.mode = 'RowExclusiveLock'
+                    AND held.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                    AND own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock'""";
+
         boolean isMetBy(Snapshot snapshot) {
-            return snapshot.xmin() > barrier && transactions.stream().allMatch(snapshot::sees);
+            return snapshot.xmin() > barrier && seesTransactions(snapshot);
+        }
+
+        /** The same for a later query of one table, which need not wait for the writers of others. */
+        boolean isMetFor(Table table, Snapshot snapshot, Database database) throws SQLException {
+            if (isMetBy(snapshot)) {
+                return true;
+            }
+            return barrier != NO_BARRIER
+                    && seesTransactions(snapshot)
+                    && database.rows(WRITERS, row -> (int) row.getLong(1), table.oid()).stream()
+                            .allMatch(xid -> xid - (int) barrier > 0);
+        }
+
+        private boolean seesTransactions(Snapshot snapshot) {
+            return transactions.stream().allMatch(snapshot::sees);
         }
     }
 
     void onSent(int xid) {
-        if (unseen.size() == MOST_TRACKED) {
-            wantBarrier();
-        }
-        if (!barrierWanted) {
-            unseen.add(xid);
+        unseen.add(xid);
+        if (unseen.size() > MOST_TRACKED) {
+            highestForgotten = unseen.stream().reduce(overflowed ? highestForgotten : xid, Visibility::later);
+            overflowed = true;
+            unseen.clear();
         }
     }
 
+    /** Must be called at a marker, after {@link #onMarker}. The next marker gets its number later, and is the barrier. */
     void wantBarrier() {
         barrierWanted = true;
-        unseen.clear();
     }
 
-    /** The marker's transaction must have got its number after the previous marker arrived. */
     void onMarker(long markerXid, Snapshot snapshot) {
         unseen.removeIf(snapshot::sees);
         if (barrierWanted) {
-            barrier = markerXid;
-            barrierWanted = false;
+            barrier = Math.max(barrier, markerXid);
         }
+        if (overflowed) {
+            barrier = Math.max(barrier, markerXid + (highestForgotten - (int) markerXid));
+        }
+        barrierWanted = false;
+        overflowed = false;
+    }
+
+    /** Returns whether a demand could be met before the next marker. */
+    boolean hasBarrier() {
+        return !barrierWanted && !overflowed;
+    }
+
+    boolean hasBarrierPassed(Snapshot snapshot) {
+        return hasBarrier() && snapshot.xmin() > barrier;
     }
 
     Demand demand() {
-        return new Demand(barrierWanted ? Long.MAX_VALUE : barrier, Set.copyOf(unseen));
+        return new Demand(hasBarrier() ? barrier : NO_BARRIER, Set.copyOf(unseen));
+    }
+
+    /** The numbers wrap around. */
+    private static int later(int xid, int other) {
+        return xid - other > 0 ? xid : other;
     }
 }
