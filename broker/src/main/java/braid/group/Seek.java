@@ -27,8 +27,7 @@ final class Seek {
 
     /** Forgets the skips that the group has passed, before the move or by it. */
     static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
-        return Skips.withoutPassed(
-                move(present == null ? null : Skips.withoutPassed(present), seek, catalog));
+        return Skips.withoutPassed(move(present == null ? null : Skips.withoutPassed(present), seek, catalog));
     }
 
     private static GroupRecord move(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {

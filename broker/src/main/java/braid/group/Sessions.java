@@ -2,21 +2,17 @@ package braid.group;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.group.GroupRecord.Seat;
 import braid.model.BraidException;
-import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

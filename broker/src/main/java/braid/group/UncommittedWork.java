@@ -44,11 +44,7 @@ record UncommittedWork(
                 members,
                 abandoned == null
                         ? new Abandoned(lastRecovery, UNBOUNDED, 0, 1)
-                        : new Abandoned(
-                                lastRecovery,
-                                UNBOUNDED,
-                                abandoned.leaseMillis,
-                                abandoned.times + 1));
+                        : new Abandoned(lastRecovery, UNBOUNDED, abandoned.leaseMillis, abandoned.times + 1));
     }
 
     /** Forgets the members that have gone. */

@@ -1,6 +1,5 @@
 package braid.merge;
 
-import braid.model.Table;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Futures;
@@ -19,6 +18,7 @@ import braid.model.Position;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;
+import braid.model.Table;
 import braid.model.TraceMark.Point;
 import braid.model.View;
 import braid.peer.NodeContext;

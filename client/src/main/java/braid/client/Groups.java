@@ -23,7 +23,6 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
-import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Located;

@@ -67,7 +67,9 @@ final class HeldStreams {
     }
 
     synchronized List<Report> reports() {
-        return granted.values().stream().map(holding -> holding.report(recoveries)).toList();
+        return granted.values().stream()
+                .map(holding -> holding.report(recoveries))
+                .toList();
     }
 
     synchronized int streamsKnown() {

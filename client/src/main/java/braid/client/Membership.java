@@ -1,14 +1,9 @@
 package braid.client;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Objects;
-import braid.protocol.GroupProtocol.ShowGroup;
-import braid.protocol.GroupProtocol.Report;
-import braid.model.Cursor;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Stamps;
@@ -19,12 +14,17 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
+import braid.protocol.GroupProtocol.Report;
+import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
 import braid.protocol.ReadProtocol.Located;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}, {@link #onPoll()}, {@link #obstacle()} and {@link #mayDeliver}. */

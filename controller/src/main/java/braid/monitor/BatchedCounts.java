@@ -85,7 +85,8 @@ final class BatchedCounts {
     private boolean mayBeTrimmed(Count count) {
         long kept = Math.min(
                 context.catalog().shortestRetentionMillis(), sighting.keptMillis(count.shard(), count.partitions()));
-        return !sighting.isUntrimmedAfter(count.shard(), count.stamp()) || context.stampMillis() - Stamps.toMillis(count.stamp()) >= kept;
+        return !sighting.isUntrimmedAfter(count.shard(), count.stamp())
+                || context.stampMillis() - Stamps.toMillis(count.stamp()) >= kept;
     }
 
     private void remember(Count count, Counted counted) {

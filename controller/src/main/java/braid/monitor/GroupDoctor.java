@@ -133,8 +133,10 @@ final class GroupDoctor {
                     Ailment.GROUP_EXPIRED,
                     "Retention has removed changes of " + nameOf(expired) + " that the group had not processed."
                             + (isKafka() ? " Its consumers get TOPIC_AUTHORIZATION_FAILED." : ""),
-                    hasOwnCursors() ? rebuildCopy() : "Stop its workers, reload the group's copy, then run '%s'. If nobody needs the group, run 'braid group drop %s'."
-                            .formatted(seekToEarliest(expired), shellWord(name)));
+                    hasOwnCursors()
+                            ? rebuildCopy()
+                            : "Stop its workers, reload the group's copy, then run '%s'. If nobody needs the group, run 'braid group drop %s'."
+                                    .formatted(seekToEarliest(expired), shellWord(name)));
         } else if (!expiring.isEmpty()) {
             long left =
                     expiring.stream().mapToLong(Stream::expiresInMillis).min().orElseThrow();

@@ -189,7 +189,10 @@ final class Probe {
     }
 
     private boolean isCalm() {
-        return !shards.replicas().isDiskFull() && !shards.replicas().isDiskHung() && shards.held().isEmpty() && replicas().allMatch(Probe::isCalm);
+        return !shards.replicas().isDiskFull()
+                && !shards.replicas().isDiskHung()
+                && shards.held().isEmpty()
+                && replicas().allMatch(Probe::isCalm);
     }
 
     private List<Led> describe(List<Shard> led) {
@@ -231,7 +234,8 @@ final class Probe {
                         .filter(table ->
                                 rules.cluster().limitsSize() || rules.of(table).limitsSize())
                         .mapToObj(table -> new Kept(table, ageOf.applyAsLong(trims.of(table))))
-                        .toList(), trimmedThrough);
+                        .toList(),
+                trimmedThrough);
     }
 
     private long nowIn(Shard shard) {

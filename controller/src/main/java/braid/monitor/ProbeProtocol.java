@@ -1,6 +1,5 @@
 package braid.monitor;
 
-import braid.wire.Since;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
@@ -9,6 +8,7 @@ import braid.protocol.Use;
 import braid.shard.ShardProtocol.Count;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -56,7 +56,11 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             implements Message {}
 
     /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. Also the highest stamp trimmed for any reason. */
-    record Led(int shard, long keptMillis, List<Kept> tables, @Since(TRIMS_SINCE) long trimmedThrough) {
+    record Led(
+            int shard,
+            long keptMillis,
+            List<Kept> tables,
+            @Since(TRIMS_SINCE) long trimmedThrough) {
         static final int TRIMS_SINCE = 9;
     }
 

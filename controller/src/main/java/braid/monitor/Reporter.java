@@ -162,7 +162,8 @@ final class Reporter {
     private CompletableFuture<ClusterStatus> statusGiven(HealthSample seen, long maxAgeMicros) {
         long age = lastStatus != null && seen.confirms(lastStatus) ? CONFIRMED_AGE_MICROS : maxAgeMicros;
         return status.withinOrLast(age, PAGE_PATIENCE_MICROS)
-                .thenCompose(last -> last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(age)));
+                .thenCompose(
+                        last -> last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(age)));
     }
 
     private long surveyAge(long wantedMicros) {

@@ -1,10 +1,10 @@
 package braid.monitor;
 
-import braid.client.Start;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import braid.client.GroupWorker;
+import braid.client.Start;
 import braid.host.Disk;
 import braid.model.Limits;
 import braid.protocol.AdminProtocol.Shape;

@@ -1,8 +1,5 @@
 package braid.examples;
 
-import braid.protocol.GroupProtocol.Lag;
-import braid.client.ReadOptions;
-import braid.client.Reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,8 @@ import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Sources;
 import braid.client.Start;
 import braid.local.ClusterPlan;
@@ -18,6 +17,7 @@ import braid.local.LocalCluster;
 import braid.model.Cursor;
 import braid.model.Limits;
 import braid.model.Position;
+import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceStatus;
 import braid.testing.postgres.Postgres;
@@ -210,7 +210,8 @@ class ExamplesTest {
             inMirror.execute("ALTER TABLE users ALTER id TYPE bigint");
             postgres.execute("ALTER TABLE users ALTER id TYPE bigint");
             await(() -> changesOf("site.public.users").stream()
-                            .filter(change -> change.isDelete() && change.keyText().matches(".\"id\":\\d+,\"email\":\"ada.*"))
+                            .filter(change ->
+                                    change.isDelete() && change.keyText().matches(".\"id\":\\d+,\"email\":\"ada.*"))
                             .map(Change::keyText)
                             .distinct()
                             .count()
@@ -384,7 +385,8 @@ class ExamplesTest {
 
     private static List<Change> changesOf(String table) {
         List<Change> changes = new ArrayList<>();
-        try (Reader reader = braid.reader(ReadOptions.feed(table).from(Start.earliest()).untilNow())) {
+        try (Reader reader =
+                braid.reader(ReadOptions.feed(table).from(Start.earliest()).untilNow())) {
             while (!reader.isFinished()) {
                 Batch batch = reader.poll(Duration.ofSeconds(1));
                 if (batch != null) {

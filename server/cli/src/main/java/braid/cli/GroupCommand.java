@@ -236,7 +236,11 @@ final class GroupCommand {
                                 new Resumed(force, stopped),
                                 names.isEmpty() ? "No group is stopped." : "None of these is stopped.");
             } else if (force) {
-                resume(client, stopped, chosen.stream().anyMatch(group -> group.kind() == Kind.OWN_CURSORS && stopped.contains(group.name())));
+                resume(
+                        client,
+                        stopped,
+                        chosen.stream()
+                                .anyMatch(group -> group.kind() == Kind.OWN_CURSORS && stopped.contains(group.name())));
             } else {
                 output().print(
                                 new Resumed(false, stopped),
@@ -266,8 +270,12 @@ final class GroupCommand {
                                             : refusal.getMessage());
                 }
             }
-            output().print(new Resumed(true, resumed), "Resumed " + Words.count(resumed.size(), "group") + "."
-                    + (anyHasOwnCursors ? " A worker whose own cursor was lost is still refused; 'braid doctor' then names the remedy." : ""));
+            output().print(
+                            new Resumed(true, resumed),
+                            "Resumed " + Words.count(resumed.size(), "group") + "."
+                                    + (anyHasOwnCursors
+                                            ? " A worker whose own cursor was lost is still refused; 'braid doctor' then names the remedy."
+                                            : ""));
             if (code != null) {
                 throw new BraidException(code, "These groups are still stopped:" + refusals);
             }

@@ -1,12 +1,12 @@
 package braid.cli;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static braid.cli.Releases.contents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import braid.host.real.Address;
 import braid.local.LocalCluster;
@@ -218,24 +218,25 @@ final class EventfulUpgradeTest {
     @Test
     void aSnapshotHasTheSameRows() {
         assumeTrue(recorded.has("snapshot"), "That release had none.");
-            assertThat(rowsOf(tail(List.of("customers", "--from", "snapshot")).jsonLines()))
-                    .hasSize(18)
-                    .isEqualTo(rowsOf(list(recorded.get("snapshot"))));
+        assertThat(rowsOf(tail(List.of("customers", "--from", "snapshot")).jsonLines()))
+                .hasSize(18)
+                .isEqualTo(rowsOf(list(recorded.get("snapshot"))));
     }
 
     @Test
     @Order(WRITES)
     void aNamedWritersChangesAreNotSavedAgain() throws IOException, InterruptedException {
         assumeTrue(recorded.has("outbox"), "That release had none.");
-            JsonNode opened = Shell.json(post("writers/outbox/open", " "));
-            assertThat(opened.get("position").asText()).isEqualTo("0002");
-            post(
-                    "tables/customers/changes?as=outbox&after=&epoch=" + opened.get("epoch").asText(),
-                    recorded.get("outbox").asText()
-                            + "\n{\"position\": \"0003\", \"key\": \"customer-1\", \"value\": \"outbox 3\"}");
-            assertThat(changesOf("customers"))
-                    .map(change -> change.get("value").asText())
-                    .containsExactly("outbox 0", "outbox 1", "outbox 2", "outbox 3");
+        JsonNode opened = Shell.json(post("writers/outbox/open", " "));
+        assertThat(opened.get("position").asText()).isEqualTo("0002");
+        post(
+                "tables/customers/changes?as=outbox&after=&epoch="
+                        + opened.get("epoch").asText(),
+                recorded.get("outbox").asText()
+                        + "\n{\"position\": \"0003\", \"key\": \"customer-1\", \"value\": \"outbox 3\"}");
+        assertThat(changesOf("customers"))
+                .map(change -> change.get("value").asText())
+                .containsExactly("outbox 0", "outbox 1", "outbox 2", "outbox 3");
     }
 
     @Test
@@ -317,16 +318,20 @@ final class EventfulUpgradeTest {
     }
 
     private static String post(String path, String body) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://%s/v1/%s".formatted(cluster.httpAddress(0), path)))
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://%s/v1/%s".formatted(cluster.httpAddress(0), path)))
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
+        return HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.ofString())
+                .body();
     }
 
     private static Map<String, String> rowsOf(List<JsonNode> snapshot) {
         return snapshot.stream()
                 .filter(line -> line.has("key"))
-                .collect(toMap(row -> row.get("key").asText(), row -> row.get("value").asText()));
+                .collect(toMap(
+                        row -> row.get("key").asText(), row -> row.get("value").asText()));
     }
 
     private static Shell.Result tail(List<String> arguments) {

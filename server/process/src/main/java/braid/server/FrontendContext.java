@@ -1,6 +1,5 @@
 package braid.server;
 
-import java.util.concurrent.Callable;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.SplittableRandom;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Balancing;
@@ -17,6 +16,7 @@ import braid.testing.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -1,9 +1,9 @@
 package braid.simulation;
 
-import java.time.Duration;
 import braid.client.GroupOptions;
 import braid.model.Feed;
 import braid.testing.SimHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,8 +77,8 @@ final class Turnover implements Readers {
     private SimTeam.Worker hire(int seat) {
         UnaryOperator<GroupOptions> choice = options -> automatic ? options : options.share(seat, size);
         boolean timesOut = random.nextBoolean();
-        SimTeam.Worker worker =
-                team.addWorker(options -> choice.apply(timesOut ? options.pollTimeout(Duration.ofSeconds(1)) : options));
+        SimTeam.Worker worker = team.addWorker(
+                options -> choice.apply(timesOut ? options.pollTimeout(Duration.ofSeconds(1)) : options));
         clients.add(worker.host);
         return worker;
     }

@@ -1,7 +1,5 @@
 package braid.kafka.group;
 
-import java.util.concurrent.CompletionException;
-import braid.link.Futures;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +7,7 @@ import braid.kafka.KafkaErrors;
 import braid.kafka.connection.Call;
 import braid.kafka.connection.ReplyText;
 import braid.kafka.group.Member.Profile;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.KafkaChecks.StampBarrier;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -64,7 +64,7 @@ public final class ConsumerHeartbeat {
                 .orElseGet(() -> KafkaErrors.orElse(
                         call.request().memberEpoch() == JOINING ? heartbeat.join() : heartbeat.goOn(),
                         heartbeat::refusalOfTopic))
-.exceptionally(heartbeat::refusalOfPattern);
+                .exceptionally(heartbeat::refusalOfPattern);
     }
 
     private Optional<ConsumerGroupHeartbeatResponseData> refusalOfRequest() {
@@ -89,24 +89,28 @@ public final class ConsumerHeartbeat {
     }
 
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> join() {
-        return Subscription.NONE.updatedBy(request).resolve(call.context(), call.caller()).thenCompose(subscription -> {
-            Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
-            return admit(profile, (stored, line) -> {
-                if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
-                    return completedFuture(refusal(
-                            Errors.GROUP_ID_NOT_FOUND,
-                            "The group has members with group.protocol=classic. Stop them first; its offsets stay."));
-                }
-                Reconciler reconciler = stored.group.reconciler;
-                Errors error = reconciler.join(profile, subscription, line);
-                if (error != Errors.NONE) {
-                    return completedFuture(refusal(error, error.message()));
-                }
-                Member member = requireNonNull(stored.group.member(id));
-                reconciler.grant(member, JOINING, line);
-                return answer(stored, member);
-            });
-        });
+        return Subscription.NONE
+                .updatedBy(request)
+                .resolve(call.context(), call.caller())
+                .thenCompose(subscription -> {
+                    Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
+                    return admit(profile, (stored, line) -> {
+                        if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
+                            return completedFuture(
+                                    refusal(
+                                            Errors.GROUP_ID_NOT_FOUND,
+                                            "The group has members with group.protocol=classic. Stop them first; its offsets stay."));
+                        }
+                        Reconciler reconciler = stored.group.reconciler;
+                        Errors error = reconciler.join(profile, subscription, line);
+                        if (error != Errors.NONE) {
+                            return completedFuture(refusal(error, error.message()));
+                        }
+                        Member member = requireNonNull(stored.group.member(id));
+                        reconciler.grant(member, JOINING, line);
+                        return answer(stored, member);
+                    });
+                });
     }
 
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> goOn() {

@@ -1,6 +1,5 @@
 package braid.kafka.group;
 
-import braid.server.FrontendContext;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.KafkaErrors;
@@ -10,6 +9,7 @@ import braid.kafka.group.Assignment.Topic;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.server.FrontendContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

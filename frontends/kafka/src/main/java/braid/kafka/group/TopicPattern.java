@@ -50,12 +50,13 @@ final class TopicPattern {
 
     private static CompletableFuture<List<Feed>> selectFrom(
             int first, FrontendContext context, String regex, List<Feed> topics, List<Feed> found) {
-        return context.onThread("patterns", () -> takeTurn(regex, topics, first)).thenCompose(turn -> {
-            found.addAll(turn.matching);
-            return turn.next == topics.size()
-                    ? CompletableFuture.completedFuture(found)
-                    : selectFrom(turn.next, context, regex, topics, found);
-        });
+        return context.onThread("patterns", () -> takeTurn(regex, topics, first))
+                .thenCompose(turn -> {
+                    found.addAll(turn.matching);
+                    return turn.next == topics.size()
+                            ? CompletableFuture.completedFuture(found)
+                            : selectFrom(turn.next, context, regex, topics, found);
+                });
     }
 
     /** It compiles anew, so that only one program is in memory however many wait. */

@@ -1,12 +1,10 @@
 package braid.kafka.group;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.MethodSource;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.kafka.ClusterFixture;
 import braid.kafka.TestCluster;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -41,7 +40,7 @@ import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Java's consumer with {@code group.protocol=consumer}. */
 class ConsumerProtocolTest extends ClusterFixture {

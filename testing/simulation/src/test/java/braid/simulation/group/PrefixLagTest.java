@@ -70,7 +70,8 @@ class PrefixLagTest extends Story {
         startWith(Policy.DEFAULT);
         world.await(cluster.operator.admin().keepLatest("stock"));
         write(100, "mine/");
-        Change first = read(ReadOptions.feed("mine").from(Start.snapshot()).untilNow()).get(0);
+        Change first =
+                read(ReadOptions.feed("mine").from(Start.snapshot()).untilNow()).get(0);
 
         world.await(cluster.operator.groups().seek("search", Start.after(first.cursor())));
 

@@ -1,21 +1,21 @@
 package braid.simulation.group;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import braid.testing.SimHost;
-import braid.client.SkipOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
+import braid.client.SkipOptions;
 import braid.client.Start;
 import braid.simulation.Story;
+import braid.testing.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker that waits long for its database looks like one that has stopped polling for good. */
 final class SlowWorkerTest extends Story {
@@ -31,7 +31,8 @@ final class SlowWorkerTest extends Story {
         GroupWorker slow = world.await(cluster.client(cluster.newHost("slow")).joinAsync(options));
         world.await(cluster.operator.writer().put("notes", "key", "paid"));
         nextChanges(slow);
-        GroupWorker spare = world.await(cluster.operator.joinAsync(spareChoosesTheStream ? options.share(0, 1) : options));
+        GroupWorker spare =
+                world.await(cluster.operator.joinAsync(spareChoosesTheStream ? options.share(0, 1) : options));
         world.await(cluster.operator.writer().put("notes", "key", "shipped"));
 
         work(spare, 600);

@@ -1,7 +1,5 @@
 package braid.simulation.loss;
 
-import braid.protocol.MonitorProtocol.Diagnose;
-import braid.protocol.MonitorProtocol.Ailment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -16,6 +14,8 @@ import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Tenure;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
 import braid.simulation.Story;
 import braid.testing.SimDisk;
 import java.time.Duration;
@@ -60,7 +60,8 @@ final class WorkersOfALostHistoryTest extends Story {
         world.await(world.await(cluster.operator.joinAsync(own)).leave());
         List<SimDisk.Image> backup = backUp();
         put("key", "lost");
-        saved[0] = read(ReadOptions.feed("changes").streams(0).untilNow()).get(0).cursor();
+        saved[0] =
+                read(ReadOptions.feed("changes").streams(0).untilNow()).get(0).cursor();
         restore(backup, Duration.ZERO);
         world.await(cluster.operator.admin().acceptNewGroups());
         GroupWorker refused = world.await(cluster.operator.joinAsync(own));

@@ -1,18 +1,18 @@
 package braid.simulation.recovery;
 
-import java.util.concurrent.CompletableFuture;
-import braid.monitor.Monitor;
-import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.client.ReadOptions;
 import braid.model.ErrorCode;
+import braid.monitor.Monitor;
 import braid.simulation.SimCluster;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
