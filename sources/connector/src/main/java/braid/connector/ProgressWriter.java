@@ -104,9 +104,7 @@ final class ProgressWriter {
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table),
                         checkpoint.tables().values().stream().filter(checkpoint::awaitsRows))
                 .map(table -> TableNames.of(spec, table));
-        return Stream.concat(listed, withLaterNews.stream())
-                .distinct()
-                .sorted();
+        return Stream.concat(listed, withLaterNews.stream()).distinct().sorted();
     }
 
     private Feed table() {

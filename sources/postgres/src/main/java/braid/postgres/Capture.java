@@ -127,7 +127,17 @@ public final class Capture {
                     SlotWatch watch = new SlotWatch(
                             catalog, replication, source, start, stream.serverPid(), bytes -> heldWalBytes = bytes);
                     Session session = new Session(
-                            stream, rounds, catalog, source, json, formats, sink, handed, checkpoints, backfills, memory.notes())) {
+                            stream,
+                            rounds,
+                            catalog,
+                            source,
+                            json,
+                            formats,
+                            sink,
+                            handed,
+                            checkpoints,
+                            backfills,
+                            memory.notes())) {
                 failure = null;
                 follow(session, watch);
             }

@@ -40,7 +40,8 @@ public record Checkpoint(
 
     /** Returns the checkpoint with which a history begins. */
     static Checkpoint first(Origin origin, long generation, long lsn, Map<String, Suspension> suspended) {
-        return new Checkpoint(origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST, Doubts.NONE);
+        return new Checkpoint(
+                origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST, Doubts.NONE);
     }
 
     /** Returns the same with some tables left out until the next survey, which copies them. */
@@ -82,7 +83,17 @@ public record Checkpoint(
 
     Checkpoint withDoubts(Doubts others) {
         return new Checkpoint(
-                origin, generation, lsn, commitMicros, heardThroughMicros, tables, suspended, copies, rereads, numbering, others);
+                origin,
+                generation,
+                lsn,
+                commitMicros,
+                heardThroughMicros,
+                tables,
+                suspended,
+                copies,
+                rereads,
+                numbering,
+                others);
     }
 
     private Checkpoint with(

@@ -108,7 +108,9 @@ final class DoubtTracker {
     void onSurveyed(Snapshot snapshot, Set<Long> found, Set<String> captured, Set<String> suspended) {
         lastWriters.values().removeIf(snapshot::sees);
         lastWriters.keySet().removeIf(id -> !captured.contains(id) && !suspended.contains(id));
-        skipped.entrySet().removeIf(skip -> found.contains(skip.getKey()) || snapshot.sees(skip.getValue().xid()));
+        skipped.entrySet()
+                .removeIf(skip -> found.contains(skip.getKey())
+                        || snapshot.sees(skip.getValue().xid()));
         layouts.keySet().retainAll(captured);
         relabelled.keySet().retainAll(captured);
         failedCopies.keySet().retainAll(captured);

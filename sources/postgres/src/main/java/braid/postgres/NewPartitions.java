@@ -27,13 +27,15 @@ record NewPartitions(Database catalog, SourceConfig source, Checkpoints checkpoi
             throws SQLException, InterruptedException {
         List<Table> ofPublishedRoots =
                 captured.stream().filter(table -> table.rootMembership() != 0).toList();
-        // Until the history is proved, the rows are sent again, and every decision that let some pass is in the checkpoint.
+        // Until the history is proved, the rows are sent again, and every decision that let some pass is in the
+        // checkpoint.
         if (ofPublishedRoots.isEmpty() || !continuity.isProved()) {
             doubts.onSkipped(relation.oid(), new Doubts.Skip(xid, null));
             return Optional.empty();
         }
         Optional<Finding> found = lookUp(relation.oid(), xid);
-        Optional<Table> adopted = found.filter(it -> !takenIds.contains(it.table().id()))
+        Optional<Table> adopted = found.filter(
+                        it -> !takenIds.contains(it.table().id()))
                 .filter(it -> isSurelyOfItsRoot(it, ofPublishedRoots))
                 .map(it -> it.table().withMembership(0));
         checkpoints.awaitAll();
@@ -83,7 +85,8 @@ record NewPartitions(Database catalog, SourceConfig source, Checkpoints checkpoi
                 && (found.top().orElseThrow().fromBirth()
                         || ofPublishedRoots.stream()
                                 .filter(other -> !other.root().equals(table.root()))
-                                .noneMatch(other -> Set.copyOf(other.layout().names()).equals(columns)));
+                                .noneMatch(other ->
+                                        Set.copyOf(other.layout().names()).equals(columns)));
     }
 
     private Table standInFor(PgOutput.Relation relation) throws SQLException {

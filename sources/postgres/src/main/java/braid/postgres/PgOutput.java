@@ -83,7 +83,9 @@ final class PgOutput {
             case 'T' -> Optional.of(truncate(in, lsn));
             case 'M' -> {
                 skipFlagsAndLsn(in);
-                yield Optional.of(new Emitted(terminated(in), UTF_8.decode(in.position(in.position() + Integer.BYTES)).toString()));
+                yield Optional.of(new Emitted(
+                        terminated(in),
+                        UTF_8.decode(in.position(in.position() + Integer.BYTES)).toString()));
             }
             case 'Y' -> Optional.of(new Type(oid(in), terminated(in), terminated(in)));
             case 'O' -> Optional.empty();

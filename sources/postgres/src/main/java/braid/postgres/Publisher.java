@@ -77,7 +77,9 @@ final class Publisher {
             wanted.add(found.table().oid());
             found.top().filter(top -> !unfitRoots.contains(top.oid())).ifPresent(root -> {
                 wanted.add(root.oid());
-                if (clusterVersion >= VERSION_WITH_ROOTS && root.owned() && found.table().rootMembership() == 0) {
+                if (clusterVersion >= VERSION_WITH_ROOTS
+                        && root.owned()
+                        && found.table().rootMembership() == 0) {
                     missing.add(root.id());
                 }
             });

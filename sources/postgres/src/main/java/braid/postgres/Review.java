@@ -45,7 +45,10 @@ final class Review {
             known.put(table.id(), table);
             knownByOid.put(table.oid(), table);
         }
-        captured.values().stream().map(Table::rootMembership).filter(it -> it != 0).forEach(publishedRoots::add);
+        captured.values().stream()
+                .map(Table::rootMembership)
+                .filter(it -> it != 0)
+                .forEach(publishedRoots::add);
         findings.addAll(keptUnderKeylessRoots());
         findings.forEach(finding -> found.put(finding.table().oid(), finding.table()));
         knownTables.stream().filter(doubts::wasWritten).filter(this::hasMoved).forEach(this::onWrittenAndMoved);
@@ -135,7 +138,8 @@ final class Review {
                 && partition.wasAdopted()
                 && doubts.wasWrittenAfter(partition, survey.snapshot())) {
             tooNew.put(partition.id(), partition);
-            findings.removeIf(it -> it.table().oid() == partition.oid() || it.table().id().equals(partition.id()));
+            findings.removeIf(
+                    it -> it.table().oid() == partition.oid() || it.table().id().equals(partition.id()));
         } else {
             overwrittenRoots.add(partition.root());
         }
@@ -155,15 +159,17 @@ final class Review {
         }
         return survey.findings().stream()
                 .map(finding -> finding.top()
-                        .filter(top -> followed.contains(top.oid()) && !finding.table().sharesKeys())
+                        .filter(top ->
+                                followed.contains(top.oid()) && !finding.table().sharesKeys())
                         .map(top -> suspendedUnder(top, finding))
                         .orElse(finding))
                 .toList();
     }
 
     private static Finding suspendedUnder(TableSurvey.Top top, Finding finding) {
-        String problem = "%s is a partition of %s, which has no primary key now. Add one, or drop the source and add it again."
-                .formatted(finding.table().id(), top.id());
+        String problem =
+                "%s is a partition of %s, which has no primary key now. Add one, or drop the source and add it again."
+                        .formatted(finding.table().id(), top.id());
         return finding.with(finding.table().withRoot(top.name()), List.of(problem));
     }
 }

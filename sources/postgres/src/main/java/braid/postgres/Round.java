@@ -32,7 +32,8 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request, int
 
     Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
         TableSurvey tables = new TableSurvey(database, source);
-        Optional<TableSurvey.Result> findings = survey ? Optional.of(new Publisher(database, source).publishAll(clusterVersion)) : Optional.empty();
+        Optional<TableSurvey.Result> findings =
+                survey ? Optional.of(new Publisher(database, source).publishAll(clusterVersion)) : Optional.empty();
         database.connection().setAutoCommit(false);
         // The lock lasts until the marker is committed, so no TRUNCATE or migration comes between it and the chunk.
         boolean current = request.isPresent()

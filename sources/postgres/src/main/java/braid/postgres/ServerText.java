@@ -108,12 +108,14 @@ final class ServerText {
     }
 
     private String lookUp(byte[] bytes, int from, int to) throws SQLException {
-        Savepoint before =
-                database.connection().getAutoCommit() ? null : database.connection().setSavepoint();
+        Savepoint before = database.connection().getAutoCommit()
+                ? null
+                : database.connection().setSavepoint();
         String character;
         try {
             String hex = "\\x" + HexFormat.of().formatHex(bytes, from, to);
-            character = database.row("SELECT convert_from(?::bytea, getdatabaseencoding())", row -> row.getString(1), hex);
+            character =
+                    database.row("SELECT convert_from(?::bytea, getdatabaseencoding())", row -> row.getString(1), hex);
         } catch (SQLException e) {
             if (!Database.isBadData(e)) {
                 throw e;

@@ -61,7 +61,8 @@ final class Session implements AutoCloseable {
         output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
         copier = new Copier(start, output, json, visibility, notes);
-        tables = new CapturedTables(start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity));
+        tables = new CapturedTables(
+                start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity));
         live = new LiveChanges(output, json, tables, copier);
     }
 
@@ -157,7 +158,9 @@ final class Session implements AutoCloseable {
     private void noteOutcome(Table table, Round.Result result) {
         if (result.failure().isPresent()) {
             copier.putOff(table.id());
-            tables.doubts().onCopyFailed(table, "It cannot be copied: " + result.failure().get());
+            tables.doubts()
+                    .onCopyFailed(
+                            table, "It cannot be copied: " + result.failure().get());
         } else if (result.chunk().isPresent()) {
             tables.doubts().onChunkRead(table);
         }

@@ -132,8 +132,12 @@ public final class SourceCheck {
             return;
         }
         if (publication.isEmpty() && survey.findings().stream().anyMatch(TableSurvey.Finding::needsSuperuser)) {
-            problems.add("Some tables belong to a superuser, who must publish them. Run CREATE PUBLICATION %s; ALTER PUBLICATION %s OWNER TO %s."
-                    .formatted(source.slot(), source.slot(), quote(source.url().user())));
+            problems.add(
+                    "Some tables belong to a superuser, who must publish them. Run CREATE PUBLICATION %s; ALTER PUBLICATION %s OWNER TO %s."
+                            .formatted(
+                                    source.slot(),
+                                    source.slot(),
+                                    quote(source.url().user())));
         }
         survey.findings().forEach(found -> problems.addAll(found.problems()));
     }

@@ -26,7 +26,9 @@ final class AlteredTypesTest extends SourceFixture {
         whileStopped("alter type state rename value 'new' to 'open'", "alter type pair add attribute b int");
 
         assertCopied(ORDERS);
-        assertThat(sink.rows("public.pairs")).extracting(row -> row.get("pair").asText()).containsExactly("(1,)");
+        assertThat(sink.rows("public.pairs"))
+                .extracting(row -> row.get("pair").asText())
+                .containsExactly("(1,)");
     }
 
     @Test
@@ -45,7 +47,9 @@ final class AlteredTypesTest extends SourceFixture {
                 Statement statement = open.createStatement()) {
             statement.execute("begin; insert into orders values (2, '{new}')");
             sql("alter type state rename value 'new' to 'open'");
-            await("the notice", () -> !sink.changes(ORDERS, CapturedChange.Op.SUSPEND).isEmpty());
+            await(
+                    "the notice",
+                    () -> !sink.changes(ORDERS, CapturedChange.Op.SUSPEND).isEmpty());
             hearAll();
             Checkpoint meanwhile = sink.checkpoint();
             assertThat(List.of(meanwhile.tables().get(ORDERS))).allMatch(meanwhile::awaitsRows);

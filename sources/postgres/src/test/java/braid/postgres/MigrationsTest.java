@@ -55,7 +55,9 @@ final class MigrationsTest extends SourceFixture {
     @Test
     void aColumnThatIsDroppedAndLaterAddedAgainHasNoOldValues() throws Exception {
         whileStopped("alter table orders drop n; insert into orders values (3)");
-        assertThat(sink.changes(ORDERS, CREATE)).extracting(MemorySink.Saved::after).containsExactly(json("{\"id\":3}"));
+        assertThat(sink.changes(ORDERS, CREATE))
+                .extracting(MemorySink.Saved::after)
+                .containsExactly(json("{\"id\":3}"));
 
         whileStopped("alter table orders add n int");
 
@@ -93,7 +95,8 @@ final class MigrationsTest extends SourceFixture {
     @Test
     void aRenamedSchemasTableGetsItsLiveChangesAndIsCopiedOnce() throws Exception {
         source = new SourceConfig("shop", source.url(), source.password(), List.of("*.*"));
-        whileStopped("create schema next; create table next.items (id int primary key); insert into next.items values (1)");
+        whileStopped(
+                "create schema next; create table next.items (id int primary key); insert into next.items values (1)");
         sql("insert into next.items values (2)");
         hearAll();
 
@@ -111,7 +114,15 @@ final class MigrationsTest extends SourceFixture {
         stopCapture();
         Table now = sink.checkpoint().tables().get(ORDERS);
         Table stored = new Table(
-                ORDERS, "public", "orders", now.root(), now.oid(), now.file(), now.membership(), now.columns(), now.key());
+                ORDERS,
+                "public",
+                "orders",
+                now.root(),
+                now.oid(),
+                now.file(),
+                now.membership(),
+                now.columns(),
+                now.key());
         sink.save(sink.checkpoint().withTables(Map.of(ORDERS, stored))).join();
 
         whileStopped("update orders set n = 0");

@@ -100,7 +100,8 @@ final class OneTablesTroubleTest extends SourceFixture {
 
     @Test
     void aFullIdentityWithAGeneratedColumnIsPublishedOnlyWhereWritesThenWork() throws Exception {
-        sql("create table a (id int primary key, n int); alter table a replica identity full; insert into a values (1, 1)");
+        sql(
+                "create table a (id int primary key, n int); alter table a replica identity full; insert into a values (1, 1)");
         follow();
 
         whileStopped("alter table a add twice int generated always as (n * 2) stored");
@@ -110,7 +111,11 @@ final class OneTablesTroubleTest extends SourceFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"WIN1252, 809de9, €\u009dé", "WIN1253, e1aa, α\uDB80\uDCAA", "EUC_JP, a4a2a9a1, あ\uDB80\uDCA9\uDB80\uDCA1"})
+    @CsvSource({
+        "WIN1252, 809de9, €\u009dé",
+        "WIN1253, e1aa, α\uDB80\uDCAA",
+        "EUC_JP, a4a2a9a1, あ\uDB80\uDCA9\uDB80\uDCA1"
+    })
     void bytesWithNoUnicodeFormArriveAlikeLiveAndCopied(String encoding, String hex, String expected) throws Exception {
         postgres.execute("create database legacy owner app template template0 encoding " + encoding);
         DatabaseUrl url = DatabaseUrl.parse("postgresql://app@127.0.0.1:" + postgres.port() + "/legacy");

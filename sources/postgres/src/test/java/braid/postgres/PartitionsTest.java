@@ -105,7 +105,9 @@ final class PartitionsTest extends SourceFixture {
                 "alter table done detach partition jobs_next",
                 "alter table jobs attach partition jobs_next for values from (200) to (300)");
 
-        assertThat(sink.changes(NEXT, SUSPEND, CREATE, READ)).extracting(Saved::op).containsExactlyInAnyOrder(SUSPEND, READ);
+        assertThat(sink.changes(NEXT, SUSPEND, CREATE, READ))
+                .extracting(Saved::op)
+                .containsExactlyInAnyOrder(SUSPEND, READ);
     }
 
     @Test
@@ -242,7 +244,9 @@ final class PartitionsTest extends SourceFixture {
                     if (change.key() != null) {
                         latest.put(change.key(), change);
                     } else if (change.op() == DROP || change.value().has("older_than")) {
-                        String bound = change.value().path("older_than").asText(change.position().toString());
+                        String bound = change.value()
+                                .path("older_than")
+                                .asText(change.position().toString());
                         latest.values()
                                 .removeIf(row -> row.table().equals(change.table())
                                         && row.position().toString().compareTo(bound) < 0);

@@ -57,7 +57,8 @@ final class SourceCheckTest extends SourceFixture {
         follow();
 
         assertCopied("public.orders");
-        assertThat(postgres.query("select pg_has_role('app', 'postgres', 'member')")).containsExactly("f");
+        assertThat(postgres.query("select pg_has_role('app', 'postgres', 'member')"))
+                .containsExactly("f");
     }
 
     @Test

@@ -80,7 +80,8 @@ final class SourceConfigTest {
 
         assertThat(DatabaseUrl.parse(url + "&sslmode=require").tls()).containsEntry("sslmode", "verify-ca");
         for (String weaker : List.of(url, url + "&sslmode=prefer")) {
-            SourceConfig source = new SourceConfig("shop", DatabaseUrl.parse(weaker), new Password.None(), List.of("*.*"));
+            SourceConfig source =
+                    new SourceConfig("shop", DatabaseUrl.parse(weaker), new Password.None(), List.of("*.*"));
             assertThatThrownBy(() -> SourceCheck.requireNew(source)).hasMessageContaining("sslmode=verify-full");
         }
     }
