@@ -203,7 +203,7 @@ final class CapturedTables {
         if (doubt.isPresent()) {
             suspend(table, table.id() + " " + doubt.get());
         }
-        if (needsCopy || !table.looksLike(earlier)) {
+        if (earlier == null || needsCopy || !table.looksLike(earlier)) {
             output.hand(json.define(output.nextPlace(), table));
         }
         if (earlier != null && table.isRelabelledSince(earlier) && !newlyHeard) {

@@ -90,7 +90,7 @@ final class Review {
     /** Returns whether the server may have left some of the table's changes out so far. */
     boolean isNewlyPublished(Table table) {
         Table earlier = captured.get(table.id());
-        return earlier == null || earlier.wasAdopted()
+        return (earlier == null || earlier.wasAdopted())
                 ? !isNewUnderPublishedRoot(table)
                 : earlier.membership() != table.membership();
     }
