@@ -20,7 +20,7 @@ final class Publisher {
     private static final String SHORT_WAIT = "20ms";
 
     /** The first cluster version whose sources all take a root out again when one of its partitions loses its key. */
-    private static final int VERSION_WITH_ROOTS = 9;
+    private static final int ROOTS_SINCE = 9;
 
     /** The members that this role may take out. */
     private static final String MEMBERS = """
@@ -77,7 +77,7 @@ final class Publisher {
             wanted.add(found.table().oid());
             found.top().filter(top -> !unfitRoots.contains(top.oid())).ifPresent(root -> {
                 wanted.add(root.oid());
-                if (clusterVersion >= VERSION_WITH_ROOTS
+                if (clusterVersion >= ROOTS_SINCE
                         && root.owned()
                         && found.table().rootMembership() == 0) {
                     missing.add(root.id());
