@@ -53,6 +53,39 @@ final class SourceTablesTest extends SourceFixture {
     }
 
     @Test
+    void noProgressRecordVouchesForATableBetweenItsMigrationsNewsAndItsCopy() throws Exception {
+        sql("create table orders (id int primary key); insert into orders values (1)");
+        add().succeeded();
+        awaitEqual("orders");
+        shell.run("feed", "create", "all", "--tables", "shop.public.orders,shop.tables,shop.progress", "--streams", "1")
+                .succeeded();
+
+        for (int round = 0; round < 12; round++) {
+            for (int beat = 0; beat < round % 3; beat++) { // A record is under way at only some of the heartbeats.
+                catchUp("shop");
+            }
+            sql("alter table orders add c%d int default 0; insert into orders values (-%d)".formatted(round, round));
+            awaitEqual("orders");
+        }
+
+        boolean awaitsCopy = false;
+        int migrations = 0;
+        for (Change change : changes("all")) {
+            JsonNode value = jsonOf(change);
+            switch (value.path("op").asText()) {
+                case "define" -> {
+                    awaitsCopy = true;
+                    migrations++;
+                }
+                case "r" -> awaitsCopy = false;
+                case "" -> assertThat(awaitsCopy && value.get("except").isEmpty()).as("%s", value).isFalse();
+                default -> {}
+            }
+        }
+        assertThat(migrations).isEqualTo(13);
+    }
+
+    @Test
     void truncatedDetachedAndDroppedRowsAreDeletedAndADroppedCopyIsMadeAgain() throws Exception {
         sql("""
                 create table events (id int primary key) partition by range (id);

@@ -19,7 +19,8 @@ record Chunk(List<Row> rows, boolean last) {
     /** With the 32 columns that a key can have, this stays below the limit on a statement's parameters. */
     static final int MOST_KEYS = 500;
 
-    private static final int MOST_CHARACTERS = 8 << 20;
+    /** Of the heap. */
+    private static final int MOST_BYTES = 16 << 20;
 
     /** Asks for the rows with these keys. If there are none, asks for the rows after a key, or else for the first. */
     record Request(Table table, List<List<String>> keys, List<String> after, Visibility.Demand demand) {
@@ -51,18 +52,18 @@ record Chunk(List<Row> rows, boolean last) {
             statement.setFetchSize(rowsPerFetch);
             try (ResultSet result = statement.executeQuery()) {
                 List<Row> rows = new ArrayList<>();
-                long characters = 0;
-                while (rows.size() < MOST_ROWS && characters < MOST_CHARACTERS) {
+                long bytes = 0;
+                while (rows.size() < MOST_ROWS && bytes < MOST_BYTES) {
                     if (!result.next()) {
                         return new Chunk(rows, true);
                     }
                     @Nullable String[] values = new String[layout.names().size()];
                     for (int column = 0; column < values.length; column++) {
-                        String value = query.valueOf(result, column);
-                        values[column] = value;
-                        characters += value == null ? 0 : value.length();
+                        values[column] = query.valueOf(result, column);
                     }
-                    rows.add(new Row(layout, values, new BitSet()));
+                    Row row = new Row(layout, values, new BitSet());
+                    rows.add(row);
+                    bytes += row.bytes();
                 }
                 return new Chunk(rows, false);
             }

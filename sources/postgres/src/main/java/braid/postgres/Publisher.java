@@ -4,9 +4,11 @@ import braid.postgres.TableSurvey.Finding;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -41,6 +43,7 @@ final class Publisher {
 
     private final Database database;
     private final SourceConfig source;
+    private final Map<String, String> refusals = new HashMap<>();
 
     /** Only one locked table is waited for long, so that many of them do not hold up the others. */
     private String lockWait = LONG_WAIT;
@@ -94,14 +97,15 @@ final class Publisher {
         }
         alter("DROP", others);
         alter("ADD", missing);
-        return withLockedSuspended(others.isEmpty() && missing.isEmpty() ? survey : tables.all());
+        return withUnpublishedSuspended(others.isEmpty() && missing.isEmpty() ? survey : tables.all());
     }
 
-    private static TableSurvey.Result withLockedSuspended(TableSurvey.Result survey) {
+    private TableSurvey.Result withUnpublishedSuspended(TableSurvey.Result survey) {
         List<Finding> settled = new ArrayList<>();
         for (Finding found : survey.findings()) {
-            String busy = found.table().id() + " is locked, and will be published once it is free.";
-            settled.add(awaitsPublication(found) ? found.with(found.table(), List.of(busy)) : found);
+            String id = found.table().id();
+            String why = refusals.getOrDefault(id, "is locked, and will be published once it is free.");
+            settled.add(awaitsPublication(found) ? found.with(found.table(), List.of(id + " " + why)) : found);
         }
         return survey.with(settled);
     }
@@ -116,10 +120,13 @@ final class Publisher {
                 database.execute("SELECT set_config('lock_timeout', '%s', true); ALTER PUBLICATION %s %s TABLE ONLY %s"
                         .formatted(lockWait, source.slot(), verb, table));
             } catch (SQLException e) {
-                if (!Migrations.gotInTheWay(e)) {
+                if (Migrations.gotInTheWay(e)) {
+                    lockWait = SHORT_WAIT;
+                } else if (database.connection().isClosed()) {
                     throw e;
+                } else {
+                    refusals.put(table, "cannot be published: " + e.getMessage());
                 }
-                lockWait = SHORT_WAIT;
             }
         }
     }

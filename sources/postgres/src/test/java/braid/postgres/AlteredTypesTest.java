@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Altering a type changes the text of its values, with no trace in any table. */
+/** Altering a type or the currency changes the text of its values, with no trace in any table. */
 final class AlteredTypesTest extends SourceFixture {
     private static final String ORDERS = "public.orders";
 
@@ -39,6 +39,23 @@ final class AlteredTypesTest extends SourceFixture {
                 "alter type state rename value 'open' to 'new'");
 
         assertCopied(ORDERS);
+    }
+
+    @Test
+    void moneyHasTheScaleOfTheDatabasesCurrency() throws Exception {
+        postgres.addLocale("ja_JP");
+        whileStopped("create table prices (id int primary key, price money); insert into prices values (1, 980)");
+        assertThat(sink.rows("public.prices").get(0).get("price").asText()).isEqualTo("$980.00");
+        postgres.execute("alter database postgres set lc_monetary = 'ja_JP'");
+
+        whileStopped("insert into prices values (2, 98000)");
+
+        assertThat(sink.changes("public.prices", CapturedChange.Op.CREATE))
+                .extracting(change -> change.after().get("price").asText())
+                .containsExactly("￥98,000");
+        assertThat(sink.rows("public.prices"))
+                .extracting(row -> row.get("price").asText())
+                .containsExactly("￥98,000", "￥98,000");
     }
 
     @Test

@@ -51,6 +51,20 @@ final class OneTablesTroubleTest extends SourceFixture {
     }
 
     @Test
+    void aTableThatTheServerRefusesToPublishIsSuspendedAlone() throws Exception {
+        sql("create table a (id int primary key)");
+        follow();
+        postgres.execute("""
+                create function refuse() returns event_trigger language plpgsql as $$ begin raise 'frozen'; end $$;
+                create event trigger frozen on ddl_command_start when tag in ('ALTER PUBLICATION') execute function refuse()""");
+
+        whileStopped("create table b (id int primary key); insert into a values (1)");
+
+        assertCopied("public.a");
+        assertThat(sink.checkpoint().suspended().get("public.b").reason()).contains("frozen");
+    }
+
+    @Test
     void aCatalogThatIsTooLargeForOneAnswerIsReadInPages() throws Exception {
         sql("create table orders (id int primary key); insert into orders values (1); create schema other");
         sql("""

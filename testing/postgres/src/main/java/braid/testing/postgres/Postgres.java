@@ -95,6 +95,19 @@ public final class Postgres implements AutoCloseable {
         run("pg_ctl", "start", "--log=" + data.resolve("server.log"), "--options=" + options);
     }
 
+    /** Restarts the server with a locale in UTF-8, such as ja_JP, that the machine need not have generated. */
+    public void addLocale(String name) throws IOException {
+        assumeTrue(Files.exists(Path.of("/usr/share/i18n/locales", name)), "Install Debian's package locales to run this.");
+        Path compiled = Files.createDirectories(locales()).resolve(name);
+        run(new ProcessBuilder("localedef", "-i", name, "-f", "UTF-8", compiled.toString()));
+        stop();
+        start();
+    }
+
+    private Path locales() {
+        return data.resolve("locales");
+    }
+
     /** Shuts the server down in good order. */
     public void stop() throws IOException {
         run("pg_ctl", "stop", "--mode=fast");
@@ -125,7 +138,11 @@ public final class Postgres implements AutoCloseable {
         List<String> command = new ArrayList<>(ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
         command.addAll(List.of(locate(program), "--pgdata=" + data));
         command.addAll(List.of(arguments));
-        run(new ProcessBuilder(command).directory(data.toFile()));
+        ProcessBuilder builder = new ProcessBuilder(command).directory(data.toFile());
+        if (Files.exists(locales())) {
+            builder.environment().put("LOCPATH", locales().toString());
+        }
+        run(builder);
     }
 
     private static void run(ProcessBuilder command) throws IOException {
