@@ -46,7 +46,7 @@ final class AlteredTypesTest extends SourceFixture {
         postgres.addLocale("ja_JP");
         whileStopped("create table prices (id int primary key, price money); insert into prices values (1, 980)");
         assertThat(sink.rows("public.prices").get(0).get("price").asText()).isEqualTo("$980.00");
-        postgres.execute("alter database postgres set lc_monetary = 'ja_JP'");
+        postgres.execute("alter database postgres set lc_monetary = 'ja_JP.UTF-8'");
 
         whileStopped("insert into prices values (2, 98000)");
 

@@ -95,10 +95,10 @@ public final class Postgres implements AutoCloseable {
         run("pg_ctl", "start", "--log=" + data.resolve("server.log"), "--options=" + options);
     }
 
-    /** Restarts the server with a locale in UTF-8, such as ja_JP, that the machine need not have generated. */
+    /** Restarts the server with a locale such as ja_JP, under the name ja_JP.UTF-8, that the machine need not have generated. */
     public void addLocale(String name) throws IOException {
         assumeTrue(Files.exists(Path.of("/usr/share/i18n/locales", name)), "Install Debian's package locales to run this.");
-        Path compiled = Files.createDirectories(locales()).resolve(name);
+        Path compiled = Files.createDirectories(locales()).resolve(name + ".UTF-8");
         run(new ProcessBuilder("localedef", "-i", name, "-f", "UTF-8", compiled.toString()));
         stop();
         start();
