@@ -93,6 +93,8 @@ These are rough figures, from a crowded machine, into a sink that only counts. T
 
 ## Limits that stand
 
+These are the limits of 0.7.0. [Following a database through migrations](postgres-migrations.md) has what changed since.
+
 - Each partition of a partitioned table is captured under its own name. `publish_via_partition_root` would hide truncated, attached and dropped partitions. The sink routes them to one table.
 - Generated columns are left out. Renaming an enum's label, or altering a composite type, changes values unnoticed, and needs a backfill.
 - A disk snapshot from after the last saved checkpoint, but before the last saved change, is not noticed. That gap is about half a second. To close it, have the sink return its highest position, and demand that commit too.

@@ -73,6 +73,8 @@ final class CapturedTables {
         if (table.isPresent() && !change.hasValuesOf(table.get().key())) {
             return refuse(table.get(), place);
         }
+        // A truncation does not count, since it removes only the partition's own rows.
+        table.filter(Table::sharesKeys).ifPresent(it -> doubts.onPartitionWritten(it, place.transaction().xid()));
         return table;
     }
 
@@ -93,8 +95,8 @@ final class CapturedTables {
             }
             checked.put(table.oid(), relation);
         }
-        if (table.sharesKeys()) {
-            doubts.onPartitionWritten(table, xid);
+        if (table.wasAdopted()) {
+            doubts.onPartitionWritten(table, xid); // It tells a survey whether it is too early for the partition.
         }
         return Optional.of(table);
     }

@@ -8,7 +8,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +29,34 @@ final class OneTablesTroubleTest extends SourceFixture {
 
         assertCopied("public.a");
         assertCopied("public.b");
+    }
+
+    @Test
+    void keysOfOddTypesAreCopiedPastTheFirstChunk() throws Exception {
+        Map<String, String> keys = Map.of(
+                "bit(12)", "i::bit(12)",
+                "int[]", "array[i % 7, i]",
+                "pair", "row(i % 7, i)::pair",
+                "interval day", "i * interval '1 day'",
+                "int4range", "int4range(i, i + 1)");
+        sql("create type pair as (a int, b int)");
+        List<String> tables = new ArrayList<>();
+        for (Map.Entry<String, String> key : keys.entrySet()) {
+            String table = "public.t" + tables.size();
+            boolean temporal = key.getKey().equals("int4range") && number("show server_version_num") >= 180_000;
+            sql("create table %s (g int4range default '[0,1)', k %s, primary key (g, k %s))"
+                    .formatted(table, key.getKey(), temporal ? "without overlaps" : ""));
+            sql("insert into %s (k) select %s from generate_series(1, 2500) i".formatted(table, key.getValue()));
+            tables.add(table);
+        }
+        follow();
+
+        for (String table : tables) {
+            sql("delete from %s where k = (select k from %s limit 1)".formatted(table, table));
+        }
+
+        catchUp();
+        assertThat(tables).allSatisfy(table -> assertThat(sink.rows(table)).hasSize(2499));
     }
 
     @Test

@@ -149,7 +149,7 @@ final class PartitionsTest extends SourceFixture {
     void droppingAQuietPartitionCopiesNoOther() throws Exception {
         follow();
 
-        whileStopped("drop table jobs_old");
+        whileStopped("truncate jobs_old", "drop table jobs_old");
 
         await("the drop", () -> !sink.changes(OLD, DROP).isEmpty());
         assertJobsCopied();
