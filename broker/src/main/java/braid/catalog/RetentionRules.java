@@ -32,6 +32,7 @@ public final class RetentionRules {
     private final long digest;
     private final long[] retentions;
     private final List<Integer> withSizes;
+    private final boolean keepAnyValues;
 
     private RetentionRules(ClusterSettings cluster, Catalog catalog) {
         this.cluster = cluster;
@@ -41,7 +42,9 @@ public final class RetentionRules {
             byTable.put(rule.table, rule.retention);
             mixed = mix(mix(mix(mixed, rule.table), rule.retention.millis()), rule.retention.bytes());
         }
-        for (Keeping keeping : catalog.all(Keeping.KIND, "")) {
+        List<Keeping> keepings = catalog.all(Keeping.KIND, "");
+        this.keepAnyValues = keepings.stream().anyMatch(Keeping::latest);
+        for (Keeping keeping : keepings) {
             mixed = mix(mix(mixed, keeping.table()), keeping.changed());
         }
         this.digest = mixed;
@@ -102,6 +105,10 @@ public final class RetentionRules {
     /** Returns whether any table has a size of its own. */
     public boolean limitTables() {
         return !withSizes.isEmpty();
+    }
+
+    public boolean keepAnyValues() {
+        return keepAnyValues;
     }
 
     public List<Integer> tablesWithSizes() {

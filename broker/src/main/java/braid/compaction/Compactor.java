@@ -252,7 +252,7 @@ final class Compactor {
         return run(
                 values,
                 Lane.FLUSH,
-                () -> full == null
+                () -> full == null || shards.diskSpace().borrowReserve()
                         ? inTurn(values, Lane.FLUSH, () -> rewriter.flush(values))
                         : CompletableFuture.failedFuture(full));
     }

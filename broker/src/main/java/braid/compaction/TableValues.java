@@ -187,31 +187,6 @@ public record TableValues(Shard shard, int table) {
                 .orElse(Stamps.NONE);
     }
 
-    /** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
-    public static boolean allowTrim(Shard shard, Catalog catalog, TableStamps through) {
-        return blocking(shard, catalog, through).findAny().isEmpty();
-    }
-
-    /** Returns as much of a trim as can be made now. Full disks may have no room to compact the rest before that. */
-    public static TableStamps compactedPartOf(Shard shard, Catalog catalog, TableStamps through) {
-        OptionalLong compacted = blocking(shard, catalog, through)
-                .mapToLong(TableValues::through)
-                .min();
-        return compacted.isEmpty()
-                ? through
-                : through.atMost(shard.logs().history().endedFiles().stream()
-                        .mapToLong(StoredFile::end)
-                        .filter(end -> end <= compacted.getAsLong())
-                        .reduce(Stamps.NONE, Math::max));
-    }
-
-    private static Stream<TableValues> blocking(Shard shard, Catalog catalog, TableStamps through) {
-        return Stream.concat(tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
-                .distinct()
-                .map(table -> new TableValues(shard, table))
-                .filter(values -> values.areKept(catalog) && !values.reach(through.of(values.table)));
-    }
-
     /** Returns whether an ended shard has values or snapshots that it has yet to give up. */
     static boolean remainIn(Shard shard) {
         return tablesIn(shard).stream().anyMatch(table -> new TableValues(shard, table).remain());

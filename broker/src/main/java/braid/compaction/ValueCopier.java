@@ -120,6 +120,9 @@ final class ValueCopier {
 
     private CompletableFuture<Long> copyPages(ValueFile file, UnfinishedFile target, long offset) {
         Shard shard = shards.get(file.name().shard());
+        if (shard != null && shards.lackOfRoom(shard) != null) {
+            shards.diskSpace().borrowReserve(); // Only a trim ends that, and it may wait for this file.
+        }
         Set<Integer> answering = new HashSet<>();
         CompletableFuture<Bytes> pages =
                 folder.isDamaged(file.name()) ? readHere(file, offset) : completedFuture(Bytes.EMPTY);

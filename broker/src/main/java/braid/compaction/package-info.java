@@ -3,7 +3,7 @@
  * in the background, the other replicas copy them, and the shard's registers say which count. None of it is on the write path.
  *
  * <p>May use: protocol, catalog, config, history, latest, partition, peer, raft, replication, shard, shard.loss,
- * shard.move.
+ * shard.move, shard.write.
  */
 @NullMarked
 package braid.compaction;

@@ -1,5 +1,6 @@
 package braid.retention;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.DeletedRecords;
 import braid.catalog.RetentionRules;
 import braid.history.History;
@@ -109,6 +110,7 @@ public final class Retention {
             return;
         }
         unsaved.round(rules.cluster());
+        keepRoomForFreeing(all, rules);
         TrimWishes wishes = new TrimWishes(rules, DeletedRecords.trimmableIn(context.catalog()), all, unsaved);
         isMeasuring = true;
         Futures.whenDone(
@@ -123,6 +125,23 @@ public final class Retention {
                 context.loop()::fail);
     }
 
+    /** One table that keeps only its changes needs no reserve, since its files go whole. Otherwise it is for a rewrite and a flush. */
+    private void keepRoomForFreeing(List<Shard> all, RetentionRules rules) {
+        long largest = 0;
+        for (Shard shard : all) {
+            History history = shard.logs().history();
+            largest = Math.max(largest, history.largestFileBytes());
+            if (history.rewriter().takeLackOfRoom()) {
+                shards.diskSpace().borrowReserve();
+            }
+        }
+        boolean isNeeded = TrimWishes.retainSeveralTables(all)
+                || all.stream().anyMatch(shard -> shard.logs().history().sizes().hasTableTrims())
+                || rules.keepAnyValues();
+        long forFiles = Math.min(2 * largest, shards.storage().bytesStored());
+        shards.diskSpace().reserve(isNeeded ? forFiles + 2L * context.config().tuning().windowBytes() : 0);
+    }
+
     private void tellLeaders(List<Shard> all, TrimWishes wishes, RetentionRules rules) {
         long room = roomForHistory(rules.cluster().retentionBytes());
         boolean canRewrite = !shards.replicas().isDiskFull();
@@ -130,12 +149,13 @@ public final class Retention {
         List<TableStamps> excessSoon = rules.cluster().limitsSize()
                 ? wishes.excess(Math.max(0, room - growth.afterRound(all)), canRewrite)
                 : excess;
+        boolean hasVersion9 = AdoptedVersion.in(context.catalog()) >= 9;
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard, rules);
             ledgerOf(shard).watchStamps(shard, rules);
-            shard.logs().history().rewriter().rewriteDue(rules.dropped()::contains);
-            Wish wish = wishes.wishFor(shard, excess.get(i), excessSoon.get(i));
+            shard.logs().history().rewriter().rewriteDue(rules.dropped()::contains, hasVersion9);
+            Wish wish = wishes.wishFor(shard, excess.get(i), excessSoon.get(i), hasVersion9);
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
                 tellFullReplicasOfTrims(shard);
@@ -186,11 +206,11 @@ public final class Retention {
         }
     }
 
-    /** A replica whose copy of the catalog is behind may go by a retention that has since been raised. */
+    /** A replica whose copy of the catalog is behind may go by a retention that has since been raised. Then only its votes on ages count. */
     public void onWish(int node, Wish wish) {
         Shard shard = shards.get(wish.shard());
         RetentionRules rules = rules();
-        if (shard != null && shard.replica().isLeader() && rules != null && wish.follows(rules)) {
+        if (shard != null && shard.replica().isLeader() && rules != null) {
             ledgerOf(shard)
                     .onWish(
                             shard,

@@ -1,5 +1,6 @@
 package braid.retention;
 
+import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
@@ -96,6 +97,7 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
      * @param openStart names the open file
      * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace, and only those in its {@link ClosedEnds}
      * @param settings with the digest {@code tableRules}, those by which the replica worked this out
+     * @param retentions the ages that it has voted on, rising
      */
     @Tag(104)
     public record Wish(
@@ -107,7 +109,8 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
             long openStart,
             long[] lapsedThrough,
             ClusterSettings settings,
-            long tableRules)
+            long tableRules,
+            @Since(9) long[] retentions)
             implements Message {
         boolean isEmpty() {
             return LongStream.concat(Arrays.stream(oldThrough), Arrays.stream(lapsedThrough))
@@ -118,11 +121,22 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
         }
 
         boolean follows(RetentionRules rules) {
-            long retentions = rules.retentions().count();
+            long count = rules.retentions().count();
             return settings.equals(rules.cluster())
                     && tableRules == rules.digest()
-                    && oldThrough.length == retentions
-                    && lapsedThrough.length == retentions;
+                    && oldThrough.length == count
+                    && lapsedThrough.length == count;
+        }
+
+        /** Returns its votes on other ages. How old a file is depends on no rule, and what is past one age is past every lower one. */
+        long[] votesOn(long[] ages, long[] votes) {
+            return Arrays.stream(ages)
+                    .map(age -> {
+                        int found = Arrays.binarySearch(retentions, age);
+                        int next = found < 0 ? -found - 1 : found;
+                        return next < Math.min(retentions.length, votes.length) ? votes[next] : 0;
+                    })
+                    .toArray();
         }
     }
 

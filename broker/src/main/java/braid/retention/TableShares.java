@@ -1,5 +1,7 @@
 package braid.retention;
 
+import java.util.PriorityQueue;
+import java.util.NavigableMap;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.history.StoredFile;
@@ -23,7 +25,7 @@ import java.util.stream.IntStream;
  * leave of their shares goes to the large ones.
  */
 final class TableShares {
-    /** Files that belong to no table come off the shares, up to this part of the size. */
+    /** Bytes that belong to no table come off the shares, up to this part of the size. */
     private static final int OVERHEAD_DIVISOR = 4;
     /** A table that is within this part of its share loses along with the largest, which saves rewriting their files. */
     private static final int TOLERANCE_DIVISOR = 8;
@@ -38,7 +40,7 @@ final class TableShares {
         Usage(int table) {
             this.table = table;
             Arrays.setAll(
-                    bytes, shard -> shards.get(shard).sizes().bytesByTable().getOrDefault(table, 0L));
+                    bytes, shard -> bytesByShard.get(shard).getOrDefault(table, 0L));
             total = Arrays.stream(bytes).sum();
         }
 
@@ -61,23 +63,28 @@ final class TableShares {
         }
     }
 
+    private record Ranked(Usage usage, long total) {
+        static final Comparator<Ranked> LARGEST_FIRST =
+                Comparator.comparingLong(Ranked::total).reversed().thenComparingInt(each -> each.usage.table);
+    }
+
     private final List<History> shards;
+    private final List<NavigableMap<Integer, Long>> bytesByShard;
     private final Map<Integer, Usage> byTable = new TreeMap<>();
     private long totalBytes;
 
     /** Takes histories whose sizes have been measured. */
     TableShares(List<History> shards) {
         this.shards = shards;
+        this.bytesByShard = shards.stream().map(shard -> shard.sizes().bytesByTable()).toList();
         this.totalBytes =
                 shards.stream().mapToLong(shard -> shard.sizes().keptBytes()).sum();
     }
 
     /** Takes the tables with ids in a range into account. While the node is within its size, most never are. */
     private void consider(int first, int last) {
-        for (History shard : shards) {
-            shard.sizes()
-                    .bytesByTable()
-                    .subMap(first, true, last, true)
+        for (NavigableMap<Integer, Long> shard : bytesByShard) {
+            shard.subMap(first, true, last, true)
                     .keySet()
                     .forEach(table -> byTable.computeIfAbsent(table, Usage::new));
         }
@@ -99,14 +106,13 @@ final class TableShares {
         }
     }
 
-    /** Cuts all tables down to the node's size. Returns false if whole files must go too, since so many have no table left. */
-    boolean limitNode(long limitBytes) {
-        long empty =
-                shards.stream().mapToLong(shard -> shard.sizes().emptyBytes()).sum();
-        long overhead =
-                empty + shards.stream().mapToLong(History::openFileBytes).sum();
+    /** Cuts the tables down to the node's size, but none below its share, however much belongs to no table. */
+    void limitNode(long limitBytes) {
+        long overhead = shards.stream()
+                .mapToLong(shard -> shard.sizes().overheadBytes() + shard.openFileBytes())
+                .sum();
         if (totalBytes + overhead <= limitBytes) {
-            return true;
+            return;
         }
         consider(0, Integer.MAX_VALUE);
         long share = (limitBytes - Math.min(overhead, limitBytes / OVERHEAD_DIVISOR))
@@ -115,17 +121,17 @@ final class TableShares {
                         byTable.values().stream()
                                 .filter(usage -> usage.total > 0)
                                 .count());
-        while (totalBytes + overhead > limitBytes) {
-            Usage largest = byTable.values().stream()
-                    .max(Comparator.comparingLong(usage -> usage.total))
-                    .orElse(null);
-            if (largest == null || largest.total <= share || !trimAlongWith(largest, share)) {
-                return empty
-                        <= limitBytes
-                                / OVERHEAD_DIVISOR; // Otherwise the rest is in open files, which are about to be ended.
+        // A total only falls, so one that has changed is put back in its place when it comes up.
+        PriorityQueue<Ranked> bySize = new PriorityQueue<>(Ranked.LARGEST_FIRST);
+        byTable.values().forEach(usage -> bySize.add(new Ranked(usage, usage.total)));
+        long[] takenAlong = new long[shards.size()];
+        while (totalBytes + overhead > limitBytes && !bySize.isEmpty()) {
+            Ranked top = bySize.remove();
+            if (top.total == top.usage.total && (top.total <= share || !trimAlongWith(top.usage, share, takenAlong))) {
+                return;
             }
+            bySize.add(new Ranked(top.usage, top.usage.total));
         }
-        return true;
     }
 
     /** Returns what was chosen in the shard with an index. */
@@ -137,12 +143,17 @@ final class TableShares {
                         .collect(Collectors.toMap(usage -> usage.table, usage -> usage.through[shard])));
     }
 
-    private boolean trimAlongWith(Usage largest, long share) {
+    /** Takes, for each shard, how far the other tables have been taken along, since each time that visits them all. */
+    private boolean trimAlongWith(Usage largest, long share, long[] takenAlong) {
         int shard = largest.largestShard();
         long alike = Math.max(largest.total / 2, share - share / TOLERANCE_DIVISOR);
         if (!largest.trimOne(shard, Long.MAX_VALUE)) {
             return false;
         }
+        if (largest.through[shard] <= takenAlong[shard]) {
+            return true;
+        }
+        takenAlong[shard] = largest.through[shard];
         for (Usage other : byTable.values()) {
             for (boolean goesOn = other != largest; goesOn && other.total > alike; ) {
                 goesOn = other.trimOne(shard, largest.through[shard]);

@@ -1,7 +1,8 @@
 package braid.retention;
 
+import java.util.List;
 import braid.catalog.RetentionRules;
-import braid.compaction.TableValues;
+import braid.compaction.FlushedStamps;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
@@ -35,6 +36,9 @@ final class TrimProposer {
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
     private static final long PATIENCE_MICROS = 500_000;
 
+    /** While flushes hold trims up, each file that ends would add one. Wishes are repeated, so the rest can wait. */
+    private static final int MOST_PENDING_TRIMS = 64;
+
     private record Heard(Wish wish, long atMicros) {}
 
     /** A trim that was decided on, which waits for the promises made before that. Age alone would go as far as {@code lapsed}. */
@@ -62,7 +66,7 @@ final class TrimProposer {
     /** What has been proposed for trimming and is not applied yet. */
     private TableStamps trimmingThrough = TableStamps.NONE;
 
-    /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
+    /** A change of the settings voids what was decided, so that a longer retention saves what is left. */
     private @Nullable RetentionRules decidedUnder;
 
     /** Those that are not applied yet. Each covers those before it. */
@@ -90,6 +94,7 @@ final class TrimProposer {
                 shard,
                 heard.values().stream()
                         .filter(each -> context.loop().nowMicros() - each.atMicros <= WISH_LIFE_MICROS)
+                        .filter(each -> decidedUnder != null && each.wish.follows(decidedUnder))
                         .map(each -> each.wish.excessSoonThrough())
                         .reduce(TableStamps.NONE, TableStamps::max));
         holdTrims();
@@ -156,13 +161,13 @@ final class TrimProposer {
     }
 
     void onWish(Shard shard, int node, Wish wish, RetentionRules rules, boolean isStalledByFullDisks) {
-        if (wish.settings().limitsSize() && node == context.self()) {
+        boolean isCurrent = wish.follows(rules);
+        if (isCurrent && wish.settings().limitsSize() && node == context.self()) {
             LastSizeLimit.follow(shard, wish.settings().retentionBytes());
         }
         if (!rules.areSameAs(decidedUnder)) {
             decidedUnder = rules;
             follow();
-            heard.clear();
         }
         if (!LostTables.in(shard, context.catalog()).isEmpty()) {
             follow();
@@ -174,16 +179,9 @@ final class TrimProposer {
         heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
         Manifest manifest = shard.logs().history().latest();
         agreed = agreed.after(
-                median(shard, wish, Wish::oldThrough), median(shard, wish, Wish::lapsedThrough), shard, rules);
-        TableStamps through = inEndedFiles(shard, agreed.old().max(wish.excessThrough()));
-        if (!through.beyond(manifest.trims()).equals(TableStamps.NONE)) {
-            pending(shard, TableValues.compactedPartOf(shard, context.catalog(), through));
-        }
-        pending(shard, through);
-        PendingTrim due = pendingTrims.stream()
-                .filter(pending -> now >= pending.atMicros && isCompacted(shard, pending.through))
-                .reduce((first, later) -> later)
-                .orElse(null);
+                median(shard, rules, Wish::oldThrough), median(shard, rules, Wish::lapsedThrough), shard, rules);
+        TableStamps through = inEndedFiles(shard, agreed.old().max(isCurrent ? wish.excessThrough() : TableStamps.NONE));
+        PendingTrim due = nextDue(shard, through);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
             TableStamps pending = due.through.max(through);
             notingInHaste = afterNotes(
@@ -195,10 +193,26 @@ final class TrimProposer {
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
-                && ((wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
+                && ((isCurrent && wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
             sealing = true;
             submit(shard, new Command.Seal(true), () -> sealing = false);
         }
+    }
+
+    /** Adds a trim, and returns the furthest that may be made now. */
+    private @Nullable PendingTrim nextDue(Shard shard, TableStamps through) {
+        TableStamps trims = shard.logs().history().latest().trims();
+        pendingTrims.removeIf(pending -> trims.covers(pending.through));
+        if (pendingTrims.isEmpty() && trims.covers(through)) {
+            return null;
+        }
+        FlushedStamps flushed = new FlushedStamps(shard, context.catalog());
+        pending(shard, flushed.partOf(through));
+        pending(shard, through);
+        return pendingTrims.stream()
+                .takeWhile(pending -> context.loop().nowMicros() >= pending.atMicros && flushed.allow(pending.through))
+                .reduce((first, later) -> later)
+                .orElse(null);
     }
 
     private void pending(Shard shard, TableStamps wished) {
@@ -206,7 +220,7 @@ final class TrimProposer {
         pendingTrims.removeIf(pending -> trims.covers(pending.through));
         TableStamps through =
                 inEndedFiles(shard, wished.beyond(trims)).max(lastPendingTrim()).beyond(trims);
-        if (!trims.max(lastPendingTrim()).covers(through)) {
+        if (pendingTrims.size() < MOST_PENDING_TRIMS && !trims.max(lastPendingTrim()).covers(through)) {
             pendingTrims.add(new PendingTrim(through, lapsedThrough(shard), promisedUntilMicros));
         }
     }
@@ -270,19 +284,24 @@ final class TrimProposer {
     }
 
     private boolean isCompacted(Shard shard, TableStamps through) {
-        return TableValues.allowTrim(shard, context.catalog(), through);
+        return new FlushedStamps(shard, context.catalog()).allow(through);
     }
 
     /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */
-    private long[] median(Shard shard, Wish latest, Function<Wish, long[]> stamps) {
+    private long[] median(Shard shard, RetentionRules rules, Function<Wish, long[]> stamps) {
         long ended = shard.logs().history().latest().openStart();
-        long[] medians = new long[stamps.apply(latest).length];
+        long[] retentions = rules.retentions().toArray();
+        List<long[]> byVoter = shard.replica().members().voters().stream()
+                .map(heard::get)
+                .map(each -> each == null
+                        ? new long[retentions.length]
+                        : each.wish.follows(rules)
+                                ? stamps.apply(each.wish)
+                                : each.wish.votesOn(retentions, stamps.apply(each.wish)))
+                .toList();
+        long[] medians = new long[retentions.length];
         Arrays.setAll(medians, retention -> {
-            long[] votes = shard.replica().members().voters().stream()
-                    .map(heard::get)
-                    .mapToLong(each -> each == null ? 0 : stamps.apply(each.wish)[retention])
-                    .sorted()
-                    .toArray();
+            long[] votes = byVoter.stream().mapToLong(each -> each[retention]).sorted().toArray();
             return Math.min(ended, votes[(votes.length - 1) / 2]);
         });
         return medians;

@@ -56,7 +56,11 @@ final class TrimWishes {
     List<TableStamps> excess(long roomBytes, boolean canRewrite) {
         TableShares shares = new TableShares(goesByTable ? histories : List.of());
         shares.limitTables(rules);
-        boolean fits = !rules.cluster().limitsSize() || (goesByTable && canRewrite && shares.limitNode(roomBytes));
+        boolean goesByShare = goesByTable && canRewrite;
+        if (rules.cluster().limitsSize() && goesByShare) {
+            shares.limitNode(roomBytes);
+        }
+        boolean fits = !rules.cluster().limitsSize() || goesByShare;
         long[] wholeFiles = fits || unsaved.areAwaited()
                 ? new long[shards.size()]
                 : SizeLimit.excessThrough(
@@ -74,7 +78,7 @@ final class TrimWishes {
                 .toList();
     }
 
-    Wish wishFor(Shard shard, TableStamps excess, TableStamps excessSoon) {
+    Wish wishFor(Shard shard, TableStamps excess, TableStamps excessSoon, boolean namesRetentions) {
         History history = shard.logs().history();
         ClosedEnds ends = ClosedEnds.of(shard);
         return new Wish(
@@ -90,10 +94,11 @@ final class TrimWishes {
                         .map(millis -> Math.min(ends.through(), ends.olderThan(millis, 0, history)))
                         .toArray(),
                 rules.cluster(),
-                rules.digest());
+                rules.digest(),
+                namesRetentions ? rules.retentions().toArray() : new long[0]);
     }
 
-    private static boolean retainSeveralTables(List<Shard> shards) {
+    static boolean retainSeveralTables(List<Shard> shards) {
         return shards.stream()
                 .flatMapToInt(shard -> shard.logs().retainedTables(PartitionSet.ALL, 2))
                 .distinct()

@@ -3,7 +3,7 @@
  * {@code TrimProposer} puts the trim into the log.
  *
  * <p>May use: protocol, catalog, compaction, config, history, journal, partition, peer, raft, replication, shard,
- * shard.loss, shard.move, shard.subscription.
+ * shard.loss, shard.move, shard.subscription, shard.write.
  */
 @NullMarked
 package braid.retention;

@@ -340,6 +340,10 @@ public final class Shards {
         shard.requireRoom();
     }
 
+    public DiskSpace diskSpace() {
+        return diskSpace;
+    }
+
     public boolean hasRemains(Shard shard) {
         return observers.stream().anyMatch(observer -> observer.hasRemains(shard));
     }

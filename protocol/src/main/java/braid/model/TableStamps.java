@@ -81,7 +81,12 @@ public record TableStamps(long all, int[] tables, long[] stamps) {
 
     /** Returns whether no table's stamp is below the one that it has in the others. */
     public boolean covers(TableStamps others) {
-        return max(others).equals(this);
+        for (int i = 0; i < others.tables.length; i++) {
+            if (of(others.tables[i]) < others.stamps[i]) {
+                return false;
+            }
+        }
+        return all >= others.all;
     }
 
     public TableStamps max(TableStamps others) {
@@ -107,8 +112,10 @@ public record TableStamps(long all, int[] tables, long[] stamps) {
 
     /** Leaves only some tables a stamp of their own. */
     public TableStamps only(IntPredicate wanted) {
-        return of(
-                all, Arrays.stream(tables).filter(wanted).boxed().collect(Collectors.toMap(table -> table, this::of)));
+        int[] kept = Arrays.stream(tables).filter(wanted).toArray();
+        return kept.length == tables.length
+                ? this
+                : new TableStamps(all, kept, Arrays.stream(kept).mapToLong(this::of).toArray());
     }
 
     /** Divides partitions by the stamps of their tables. There is always a part, if only an empty one. */
@@ -132,10 +139,18 @@ public record TableStamps(long all, int[] tables, long[] stamps) {
     }
 
     private TableStamps combine(TableStamps others, LongBinaryOperator choice) {
-        Map<Integer, Long> byTable = new HashMap<>();
-        IntStream.concat(Arrays.stream(tables), Arrays.stream(others.tables))
-                .forEach(table -> byTable.put(table, choice.applyAsLong(of(table), others.of(table))));
-        return of(choice.applyAsLong(all, others.all), byTable);
+        long forAll = choice.applyAsLong(all, others.all);
+        int[] higher = new int[tables.length + others.tables.length];
+        long[] chosen = new long[higher.length];
+        int count = 0;
+        for (int i = 0, j = 0; i < tables.length || j < others.tables.length; ) {
+            boolean isOwn = j == others.tables.length || (i < tables.length && tables[i] <= others.tables[j]);
+            boolean isOthers = i == tables.length || (j < others.tables.length && others.tables[j] <= tables[i]);
+            higher[count] = isOwn ? tables[i] : others.tables[j];
+            chosen[count] = choice.applyAsLong(isOwn ? stamps[i++] : all, isOthers ? others.stamps[j++] : others.all);
+            count += chosen[count] > forAll ? 1 : 0;
+        }
+        return new TableStamps(forAll, Arrays.copyOf(higher, count), Arrays.copyOf(chosen, count));
     }
 
     @Override

@@ -19,7 +19,7 @@ import java.util.function.Function;
  */
 public final class Copies {
     /** An outline, and where this replica has each of its windows. */
-    private record Shape(Outline outline, long[] offsets) {}
+    private record Shape(HistoryView view, Outline outline, long[] offsets) {}
 
     /** What {@link #check} has read: the parts of a file before {@code nextPart}, from the one that it began with. */
     public record Checked(Outline outline, int nextPart, long bytes) {}
@@ -77,13 +77,14 @@ public final class Copies {
     }
 
     private Bytes read(Shape shape, int part) {
+        if (part == 0) {
+            return HistoryFile.encodeHeader(shape.view.header(shape.outline.start(), archive.disk(), bytes -> {}));
+        }
         return HistoryFile.use(
                 archive.disk(),
                 shard,
                 shape.outline.start(),
-                file -> part == 0
-                        ? file.wholeHeader()
-                        : file.window(shape.offsets[part - 1], shape.outline.stampAfter(part - 1))
+                file -> file.window(shape.offsets[part - 1], shape.outline.stampAfter(part - 1))
                                 .readForCopy(file));
     }
 
@@ -163,7 +164,7 @@ public final class Copies {
         long start = startBefore(view, stamp);
         Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> view.summary(start, file));
         view.checkChain(summary, stamp);
-        return new Shape(new Outline(start, summary.ends(), view.openWindows(start) < 0, false), summary.offsets());
+        return new Shape(view, new Outline(start, summary.ends(), view.openWindows(start) < 0, false), summary.offsets());
     }
 
     /** An ended file is whole without its summary if its windows reach the next file. */
@@ -175,7 +176,7 @@ public final class Copies {
         Summary summary = Summary.of(shard, start, windows, Collections.emptySortedMap());
         boolean ended =
                 open < 0 && summary.through() > stamp && Arrays.binarySearch(view.starts(), summary.through()) >= 0;
-        return new Shape(new Outline(start, summary.ends(), ended, !ended), summary.offsets());
+        return new Shape(view, new Outline(start, summary.ends(), ended, !ended), summary.offsets());
     }
 
     private long startBefore(HistoryView view, long stamp) {

@@ -38,6 +38,7 @@ public final class FileRewriter {
     private CompletableFuture<?> replacing = CompletableFuture.completedFuture(null);
     private long draftedStart;
     private boolean busy;
+    private boolean lackedRoom;
 
     FileRewriter(Archive archive, int shard, History history, Inventory inventory, HistoryWriter writer) {
         this.archive = archive;
@@ -48,8 +49,12 @@ public final class FileRewriter {
         this.draftName = "rewriting." + HistoryFile.prefix(shard) + "next";
     }
 
-    /** Rewrites the {@linkplain TableSizes#measure measured} files that are due, one after the other. Those of dropped tables always are. */
-    public void rewriteDue(IntPredicate isDropped) {
+    /**
+     * Rewrites the {@linkplain TableSizes#measure measured} files that are due, one after the other. Those of dropped tables always are.
+     *
+     * @param mayShorten whether every release that may yet open this folder reads {@link ShortHeaders}
+     */
+    public void rewriteDue(IntPredicate isDropped, boolean mayShorten) {
         if (busy || history.isDeleted() || !history.isCheckedAtStart()) {
             return;
         }
@@ -57,8 +62,11 @@ public final class FileRewriter {
         // Until a trim is checkpointed, a restart may seal the file's last windows again.
         TableStamps trims = history.checkpointedTrims();
         long goingWhole = history.sizes().extend(TableStamps.NONE).all();
-        history.sizes().withTrimmedBytes().stream()
-                .filter(each -> each.file.end() > goingWhole && isDue(each, trims, isDropped))
+        history.sizes().withSpareBytes().stream()
+                .filter(each -> each.file.end() > goingWhole 
+                        && !history.isDamaged(each.file)
+                        && ((mayShorten && each.hasLongHeader && each.file.end() < history.checkpointedThrough())
+                                || isDue(each, trims, isDropped)))
                 .findFirst()
                 .ifPresent(due -> {
                     busy = true;
@@ -69,15 +77,22 @@ public final class FileRewriter {
                                     due.file,
                                     PartitionSet.ofTables(trims.only(table -> trims.of(table) >= due.file.end())
                                             .tables()),
-                                    ErasedKeys.NONE),
+                                    ErasedKeys.NONE, mayShorten),
                             replaced -> {
                                 busy = false;
                                 if (replaced) {
-                                    rewriteDue(isDropped);
+                                    rewriteDue(isDropped, mayShorten);
                                 }
                             },
                             damaged -> busy = false);
                 });
+    }
+
+    /** Returns whether a rewrite has found no room since the last call. */
+    public boolean takeLackOfRoom() {
+        boolean lacked = lackedRoom;
+        lackedRoom = false;
+        return lacked;
     }
 
     /** Returns whether there may be a draft of a file that starts before a stamp. */
@@ -97,7 +112,7 @@ public final class FileRewriter {
                         ? archive.rewriter().submit(() -> holds(file, erased))
                         : CompletableFuture.completedFuture(true))
                 .thenCompose(holds ->
-                        holds ? rewrite(file, PartitionSet.NONE, erased) : CompletableFuture.completedFuture(true))
+                        holds ? rewrite(file, PartitionSet.NONE, erased, false) : CompletableFuture.completedFuture(true))
                 .whenComplete((isErased, error) -> busy = false);
     }
 
@@ -125,7 +140,6 @@ public final class FileRewriter {
         long now = archive.clock().millis();
         Long last = rewrittenAtMillis.get(each.file.start());
         return leaving.length > 0
-                && !history.isDamaged(each.file)
                 && (last == null
                         || each.trimmedBytes >= each.keptBytes / WORTHWHILE_DIVISOR
                         || now - last >= (last - each.file.endedAtMillis()) / REST_DIVISOR
@@ -133,11 +147,12 @@ public final class FileRewriter {
     }
 
     /** Returns whether the file was replaced. */
-    private CompletableFuture<Boolean> rewrite(StoredFile file, PartitionSet leaving, ErasedKeys erased) {
+    private CompletableFuture<Boolean> rewrite(StoredFile file, PartitionSet leaving, ErasedKeys erased, boolean mayShorten) {
         return history.guarded(view -> !isRetained(file)
                 ? CompletableFuture.completedFuture(false)
                 : archive.rewriter()
-                        .submit(() -> draft(file, leaving, erased))
+                        .submit(() -> draft(file, leaving, erased, mayShorten))
+                        .whenComplete((summary, damage) -> lackedRoom |= damage == null && summary.isEmpty())
                         .thenCompose(summary -> summary.isPresent()
                                         && isRetained(file)
                                         && view.edition()
@@ -180,15 +195,16 @@ public final class FileRewriter {
     }
 
     /** Writes and syncs the new file, and returns its summary, or nothing if there is no room. Runs on a worker. */
-    private Optional<Summary> draft(StoredFile file, PartitionSet leaving, ErasedKeys erased) throws IOException {
+    private Optional<Summary> draft(StoredFile file, PartitionSet leaving, ErasedKeys erased, boolean mayShorten) throws IOException {
         Disk disk = archive.disk();
         deleteDraft();
         try (Disk.File draft = disk.create(draftName)) {
-            long offset = append(
-                    draft,
-                    0,
-                    read(file, old -> HistoryFile.encodeHeader(old.header().without(leaving))));
             Summary before = read(file, HistoryFile::summary);
+            HistoryFile.Header header = read(file, HistoryFile::header);
+            if (mayShorten && !header.isShort() && ShortHeaders.isWorthwhile(before, leaving)) {
+                header = ShortHeaders.shorten(header, before);
+            }
+            long offset = append(draft, 0, HistoryFile.encodeHeader(header.without(leaving)));
             for (int window = 0; window < before.ends().length; window++) {
                 int index = window;
                 offset = append(

@@ -201,6 +201,11 @@ public final class History {
         return inventory.bytesOf(start);
     }
 
+    /** Returns a size that none of the files exceeds. */
+    public long largestFileBytes() {
+        return inventory.largestBytes();
+    }
+
     public long bytesStored() {
         return inventory.bytes();
     }

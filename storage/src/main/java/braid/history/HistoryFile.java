@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.wire.Since;
 import braid.host.Disk;
 import braid.journal.KeptSegments;
 import braid.model.PartitionIds;
@@ -53,10 +54,19 @@ final class HistoryFile implements Closeable {
         T apply(HistoryFile file) throws IOException;
     }
 
-    /** What a file begins with; {@code removedBounds} are those of the tables whose end positions a rewrite has left out. */
-    record Header(int shard, long start, Bytes endPositions, long[] removedBounds) {
+    /**
+     * What a file begins with.
+     *
+     * @param removedBounds those of the tables whose end positions a rewrite has left out
+     * @param restAt in one of the {@link ShortHeaders}, the start of the next file
+     */
+    record Header(int shard, long start, Bytes endPositions, long[] removedBounds, @Since(9) long restAt) {
         Header(int shard, long start, Bytes endPositions) {
-            this(shard, start, endPositions, new long[0]);
+            this(shard, start, endPositions, new long[0], Stamps.NONE);
+        }
+
+        boolean isShort() {
+            return restAt != Stamps.NONE;
         }
 
         PartitionSet removed() {
@@ -74,7 +84,8 @@ final class HistoryFile implements Closeable {
                     start,
                     EndPositions.encode(staying),
                     PartitionSet.union(List.of(removed(), PartitionSet.ofTables(leaving)))
-                            .bounds());
+                            .bounds(),
+                    restAt);
         }
     }
 
@@ -149,7 +160,7 @@ final class HistoryFile implements Closeable {
         out.writeFixed(VERSION, 2);
         ChecksummedFrames.write(
                 out,
-                header.removed().isEmpty()
+                header.removed().isEmpty() && !header.isShort()
                         ? Records.encode(
                                 FullHeader.class, new FullHeader(header.shard, header.start, header.endPositions))
                         : Records.encode(Header.class, header));

@@ -276,12 +276,7 @@ final class HistoryReader {
         if (start == Stamps.NONE) {
             return new HistoryFile.Header(historyView.shard(), start, Bytes.EMPTY);
         }
-        return historyView.openWindows(start) == 0
-                ? new HistoryFile.Header(
-                        historyView.shard(),
-                        start,
-                        historyView.manifest().endPositions().encode())
-                : use(historyView, start, HistoryFile::header);
+        return historyView.header(start, disk, bytesRead::add);
     }
 
     /** Returns the way through the file that holds what follows a stamp. */

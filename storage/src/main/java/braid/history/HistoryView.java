@@ -1,5 +1,7 @@
 package braid.history;
 
+import java.util.function.LongConsumer;
+import braid.host.Disk;
 import braid.model.TableStamps;
 import java.io.IOException;
 import java.util.Arrays;
@@ -50,6 +52,15 @@ record HistoryView(int shard, long edition, long[] starts, TableStamps trims, Ma
         return openWindows(start) < 0
                 ? file.summary()
                 : file.contents(openWindows(start)).summary();
+    }
+
+    /** Returns where all partitions' logs ended at the start of a file. */
+    HistoryFile.Header header(long start, Disk disk, LongConsumer onRead) {
+        return ShortHeaders.fullAt(
+                start,
+                each -> openWindows(each) == 0
+                        ? new HistoryFile.Header(shard, each, manifest.endPositions().encode())
+                        : HistoryFile.use(disk, shard, each, onRead, HistoryFile::header));
     }
 
     /** Throws unless the file that {@link #startBefore} chose does hold what follows the stamp. */

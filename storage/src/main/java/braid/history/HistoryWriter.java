@@ -185,7 +185,11 @@ final class HistoryWriter {
             long offset = placeOf(outline.start(), part).offset;
             return HistoryFile.use(disk, shard, outline.start(), file -> {
                 if (part == 0) {
-                    return file.wholeHeader();
+                    HistoryFile.Header header = file.header();
+                    if (header.isShort() && !(outline.ended() && outline.through() == header.restAt())) {
+                        throw new MalformedException("the header relies on a file that does not follow");
+                    }
+                    return HistoryFile.encodeHeader(header);
                 }
                 Window window = file.window(offset, outline.stampAfter(part - 1));
                 if (window.directory().through() != outline.stampAfter(part)) {

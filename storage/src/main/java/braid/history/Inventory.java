@@ -32,6 +32,7 @@ final class Inventory {
     private final CompletableFuture<Void> listed = new CompletableFuture<>();
     private final CompletableFuture<Void> surveyed = new CompletableFuture<>();
     private long bytes;
+    private long largestBytes;
 
     Inventory(Loop loop, Worker worker, HistoryWriter writer, RunningClock clock, Consumer<Loans> onLoansEnded) {
         this.clock = clock;
@@ -56,6 +57,11 @@ final class Inventory {
 
     long bytes() {
         return bytes;
+    }
+
+    /** Returns the size of the largest file that this process has seen. */
+    long largestBytes() {
+        return largestBytes;
     }
 
     long bytesOf(long start) {
@@ -234,6 +240,7 @@ final class Inventory {
         Loans known = before == null ? null : before.loans();
         files.put(
                 file.start(), known == null ? file : file.with(file.loans() == null ? known : known.or(file.loans())));
+        largestBytes = Math.max(largestBytes, file.bytes());
         bytes += file.bytes() - (before == null ? 0 : before.bytes());
     }
 

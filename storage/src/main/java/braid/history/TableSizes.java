@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much each table has in one shard's ended files. A file's headers and indexes are shared out among its tables. Nothing is
+ * How much each table has in one shard's ended files. A file's header and indexes are shared out among the tables that filled it.
+ * What is left of them after a rewrite is no table's fault, and counts as overhead. Nothing is
  * read or kept until the first {@link #measure}, so a cluster whose tables all have one retention does not pay for this.
  */
 public final class TableSizes {
@@ -32,18 +33,23 @@ public final class TableSizes {
         final StoredFile file;
         final int[] tables;
         final long[] bytes;
+        final long overheadBytes;
+        final boolean hasLongHeader;
         long keptBytes;
         long trimmedBytes;
 
-        Measured(StoredFile file, Summary summary) {
-            double scale = (double) file.bytes()
-                    / Math.max(1, Arrays.stream(summary.tableBytes()).sum());
+        Measured(StoredFile file, Summary summary, boolean hasLongHeader) {
+            double scale = summary.removed().isEmpty()
+                    ? (double) file.bytes() / Math.max(1, Arrays.stream(summary.tableBytes()).sum())
+                    : 1;
+            this.hasLongHeader = hasLongHeader;
             this.file = file;
             this.tables = summary.tables();
             this.bytes = Arrays.stream(summary.tableBytes())
                     .map(own -> Math.max(1, Math.round(own * scale)))
                     .toArray();
             this.keptBytes = Arrays.stream(bytes).sum();
+            this.overheadBytes = summary.removed().isEmpty() ? 0 : file.bytes() - keptBytes;
         }
     }
 
@@ -54,7 +60,7 @@ public final class TableSizes {
     private final History history;
     private final Inventory inventory;
     private final NavigableMap<Long, Measured> files = new TreeMap<>();
-    private final NavigableMap<Long, Measured> withTrimmedBytes = new TreeMap<>();
+    private final NavigableMap<Long, Measured> withSpareBytes = new TreeMap<>();
     private final NavigableMap<Integer, Long> keptByTable = new TreeMap<>();
     private final Map<Integer, Long> openByTable = new HashMap<>();
     private TableStamps trims = TableStamps.NONE;
@@ -62,7 +68,7 @@ public final class TableSizes {
     private TableStamps removed = TableStamps.NONE;
 
     private long keptBytes;
-    private long emptyBytes;
+    private long overheadBytes;
     private boolean lacksTrim;
     private boolean isUsed;
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
@@ -116,9 +122,9 @@ public final class TableSizes {
         return openByTable.getOrDefault(table, 0L);
     }
 
-    /** Returns the size of the files that have no table left, and only link older files to newer ones. */
-    public long emptyBytes() {
-        return emptyBytes;
+    /** Returns what rewritten files take beyond the changes that are left in them. */
+    public long overheadBytes() {
+        return overheadBytes;
     }
 
     /** Returns the first file from a stamp on that retains some of a table, with the size of that part. */
@@ -147,10 +153,10 @@ public final class TableSizes {
         return trim.max(removed).atLeast(reached > trims.all() ? reached : Stamps.NONE);
     }
 
-    /** Returns the files that hold trimmed changes, oldest first. */
-    Collection<Measured> withTrimmedBytes() {
+    /** Returns the files that hold trimmed changes or a needlessly long header, oldest first. */
+    Collection<Measured> withSpareBytes() {
         followTrims();
-        return withTrimmedBytes.values();
+        return withSpareBytes.values();
     }
 
     /** Leaves out a file that has been replaced, until it is measured again. */
@@ -158,8 +164,8 @@ public final class TableSizes {
         Measured gone = files.remove(start);
         if (gone != null) {
             IntStream.range(0, gone.tables.length).forEach(at -> trim(gone, at));
-            withTrimmedBytes.remove(start);
-            emptyBytes -= gone.tables.length == 0 ? gone.file.bytes() : 0;
+            withSpareBytes.remove(start);
+            overheadBytes -= gone.overheadBytes;
         }
     }
 
@@ -184,7 +190,7 @@ public final class TableSizes {
 
     /** Takes the sizes of a file that has just been rewritten. */
     void onReplaced(StoredFile file, Summary summary) {
-        add(new Found(new Measured(file, summary), PartitionSet.NONE));
+        add(new Found(new Measured(file, summary, false), PartitionSet.NONE));
     }
 
     private CompletableFuture<Void> measureEach(Iterator<StoredFile> left) {
@@ -216,7 +222,8 @@ public final class TableSizes {
             Summary summary = stored.listsTables()
                     ? stored
                     : file.contents(stored.ends().length).summary();
-            return new Found(new Measured(file.describe(), summary), summary.removed());
+            boolean hasLongHeader = ShortHeaders.isWorthwhile(stored, PartitionSet.NONE) && !file.header().isShort();
+            return new Found(new Measured(file.describe(), summary, hasLongHeader), summary.removed());
         });
     }
 
@@ -229,7 +236,10 @@ public final class TableSizes {
             return;
         }
         files.put(added.file.start(), added);
-        emptyBytes += added.tables.length == 0 ? added.file.bytes() : 0;
+        overheadBytes += added.overheadBytes;
+        if (added.hasLongHeader) {
+            withSpareBytes.put(added.file.start(), added);
+        }
         for (int at = 0; at < added.tables.length; at++) {
             keptByTable.merge(added.tables[at], added.bytes[at], Long::sum);
             keptBytes += added.bytes[at];
@@ -271,7 +281,7 @@ public final class TableSizes {
             file.bytes[at] = 0;
             file.keptBytes -= bytes;
             file.trimmedBytes += bytes;
-            withTrimmedBytes.put(file.file.start(), file);
+            withSpareBytes.put(file.file.start(), file);
         }
     }
 }

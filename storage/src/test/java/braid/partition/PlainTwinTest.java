@@ -184,7 +184,7 @@ class PlainTwinTest {
     private void rewrite() {
         History history = shard.logs.history();
         shard.world.await(history.sizes().measure());
-        history.rewriter().rewriteDue(table -> true);
+        history.rewriter().rewriteDue(table -> true, true);
     }
 
     /** Reads the files as a replica would that knows of no table's trim. It must be refused exactly where a change has gone. */

@@ -31,7 +31,7 @@ class RewriteTest {
         long before = history.bytesStored();
         PartitionSet orders = PartitionSet.of(ORDERS);
 
-        history.rewriter().rewriteDue(table -> false);
+        history.rewriter().rewriteDue(table -> false, true);
         for (int i = 0; i < 30; i++) {
             assertThat(shard.read(orders, Position.START, 1))
                     .isEqualTo(shard.twin.read(orders, Position.START, shard.stamp));
@@ -45,7 +45,7 @@ class RewriteTest {
     @Test
     void salvagePassesOverFilesThatLackATableWhoseTrimItsCheckpointLacks() throws IOException {
         TestingShard shard = withClicksTrimmed(1);
-        shard.logs.history().rewriter().rewriteDue(table -> false);
+        shard.logs.history().rewriter().rewriteDue(table -> false, true);
         long trimmed = shard.stamp;
         shard.writeWindows(2, CLICKS, ORDERS);
         Manifest now = shard.logs.history().durable();

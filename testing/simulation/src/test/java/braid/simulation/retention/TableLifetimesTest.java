@@ -2,6 +2,8 @@ package braid.simulation.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import braid.catalog.Catalog;
 import braid.client.Admin;
 import braid.client.Change;
@@ -97,6 +99,44 @@ class TableLifetimesTest extends Story {
 
         assertThat(historyBytes()).isBetween(300_000L, 400_000L);
         assertThat(read("orders", Start.afterStamp(0))).hasSize(20);
+    }
+
+    /** Each of the flood's files has a header with all of the small table's partitions, and stays to link that table's files. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongFloodErasesNothingOfASmallTableWithManyPartitions(boolean isStillWritten) {
+        start(new Plan(3, 2, new Policy(Duration.ofDays(1), 800_000, Policy.DEFAULT.replaceAfter()), SMALL), 20_000, 1);
+        world.await(admin().createTable("clicks", 20, "", 1));
+        int saved = save(1_500, i -> "key" + i).size();
+
+        for (int i = 0; i < 400; i++) {
+            click(40);
+            saved += isStillWritten && i % 2 == 0 ? save(1, unused -> "key0").size() : 0;
+            world.runFor(100_000);
+        }
+        pass(10);
+
+        assertThat(read("orders", Start.afterStamp(0))).hasSize(saved);
+        assertThat(historyBytes()).isLessThan(800_000);
+        node(0).host.crash();
+        node(0).host.disk().wipe();
+        node(0).restart();
+        awaitHealth();
+        pass(20);
+        assertThat(historyBytes()).isLessThan(800_000);
+        assertThat(read("orders", Start.afterStamp(0))).hasSize(saved);
+    }
+
+    @Test
+    void trimsGoOnWhileAnotherTablesRuleKeepsChanging() {
+        startWithClicks(Policy.DEFAULT, A_MINUTE);
+
+        for (int i = 0; i < 900; i++) {
+            world.await(admin().changeRetention(preview("orders", Duration.ofHours(30 + i).toMillis(), null)));
+            world.runFor(100_000);
+        }
+
+        assertThat(filesWithClicks()).isEmpty();
     }
 
     @Test
