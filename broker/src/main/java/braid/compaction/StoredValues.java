@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.Stamps;
 import braid.compaction.CompactionProtocol.NotedListing;
 import braid.compaction.TableValues.Listing;
 import braid.host.Disk;
@@ -42,6 +43,14 @@ public final class StoredValues {
     public boolean areKept(int table) {
         Listing listing = TableValues.listingIn(registers, table);
         return listing != null && !listing.isReleased();
+    }
+
+    /** Returns the stamp up to which the files have a table's values, if another replica has lost more of them than this one. Otherwise 0. */
+    public long throughIfBetter(int table, long lostElsewhere) {
+        Listing listing = TableValues.listingIn(registers, table);
+        return listing != null && !listing.files().isEmpty() && ValueLosses.notedIn(listing) < lostElsewhere
+                ? listing.through()
+                : Stamps.NONE;
     }
 
     /** Returns whether the replica was still copying a file that may have rows between two stamps. */

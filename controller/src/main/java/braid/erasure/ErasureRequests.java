@@ -1,5 +1,8 @@
 package braid.erasure;
 
+import java.util.stream.Stream;
+import braid.protocol.ErasureProtocol.Erasures;
+import braid.protocol.ErasureProtocol.ListErasures;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.erasure.CleanupProtocol.NoteErasure;
@@ -53,6 +56,7 @@ final class ErasureRequests {
     }
 
     void start() {
+        editor.serve(ListErasures.class, asked -> catalog.refresh().thenApply(fresh -> erasuresOf(asked.table())));
         editor.serve(PlanErasure.class, asked -> catalog.refresh().thenCompose(fresh -> plan(asked)));
         editor.serve(Erase.class, asked -> catalog.refresh().thenCompose(fresh -> erase(asked)));
         editor.serve(
@@ -64,6 +68,13 @@ final class ErasureRequests {
     static BraidException outdated() {
         return new BraidException(
                 ErrorCode.FENCED, "The cluster has changed since the erasure was planned. Ask for it again.");
+    }
+
+    private Erasures erasuresOf(int table) {
+        return new Erasures(Stream.of(Erasure.FINISHED, Erasure.UNFINISHED)
+                .flatMap(kind -> catalog.all(kind, table + "/").stream())
+                .map(each -> new ErasedKey(table, ErasedKey.ANY_PARTITION, each.key(), each.through()))
+                .toList());
     }
 
     private CompletableFuture<ErasurePlan> plan(PlanErasure asked) {

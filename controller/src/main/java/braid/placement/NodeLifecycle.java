@@ -98,13 +98,14 @@ public final class NodeLifecycle {
         Member member = catalog.member(node);
         List<Integer> others = successorsOf(node);
         boolean beginsOrEnds = member != null && (member.takesReplicas() || heldBy(node) == 0);
-        if (!beginsOrEnds || areTooFew(others.size())) {
+        boolean isRefusedAnyway = areTooFew(others.size()) && heldBy(node) > 0;
+        if (!beginsOrEnds || isRefusedAnyway) {
             return completedFuture(null);
         }
         return surveyor.surveyAll().thenAccept(census -> {
             List<Integer> down =
                     others.stream().filter(other -> !census.isUp(other)).toList();
-            if (census.isUp(node) && areTooFew(others.size() - down.size())) {
+            if (census.isUp(node) && !areTooFew(others.size()) && areTooFew(others.size() - down.size())) {
                 throw new BraidException(
                         ErrorCode.UNAVAILABLE,
                         "Without node %d, too few would be left to hold replicas, since the nodes %s are down. Start them, or add a node first."

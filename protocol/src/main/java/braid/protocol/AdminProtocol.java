@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
@@ -308,6 +309,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param other null if no second voter has a log, or the missing nodes may have been a majority even so
      * @param recoveries how many the cluster had had before the preview
      * @param silent every node of the cluster that did not answer, whichever shards it has
+     * @param lacksFiles whether the survivor is not known to have all the history and latest values that its log names
      */
     public record Recovered(
             int shard,
@@ -321,7 +323,13 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             @Nullable OtherSurvivor other,
             int recoveries,
             List<Integer> silent,
-            long millis) {
+            long millis,
+            @Since(9) boolean lacksFiles) {
+        public Recovered lackingFiles() {
+            return new Recovered(
+                    shard, survivor, stamp, missing, streams, lastTerm, lastStamp, voters, other, recoveries, silent, millis, true);
+        }
+
         /** Returns when the stamp was given. */
         public Instant time() {
             return Instant.ofEpochMilli(millis);

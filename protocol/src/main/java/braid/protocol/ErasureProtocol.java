@@ -1,5 +1,7 @@
 package braid.protocol;
 
+import braid.model.ErasedKey;
+import braid.wire.Since;
 import braid.link.Request;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -7,7 +9,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** Erasing a key. Tags 1910 to 1919. Every request is safe to repeat, and to arrive late. */
+/** Erasing a key. Tags 1910 to 1919, 2200 and 2201. Every request is safe to repeat, and to arrive late. */
 public final class ErasureProtocol implements Vocabulary.Protocol {
     /** Asks how far each shard that may have a key has come. It changes nothing. */
     @Tag(1910)
@@ -36,6 +38,15 @@ public final class ErasureProtocol implements Vocabulary.Protocol {
     @Tag(1914)
     public record ErasureStatus(ErasureState state, long askedAtMillis, long erasedAtMillis, String waitingFor)
             implements Message {}
+
+    /** Asks, as a user of a table, for its erasures that are on record. A put of salvaged changes must not undo them. */
+    @Tag(2200)
+    @Since(9)
+    public record ListErasures(int table) implements Request<Erasures> {}
+
+    @Tag(2201)
+    @Since(9)
+    public record Erasures(List<ErasedKey> keys) implements Message {}
 
     public enum ErasureState {
         /** None is on record. */

@@ -78,9 +78,9 @@ public final class SettingsEditor {
                     requireNonNullElse(asked.retentionBytes(), basis.retentionBytes()),
                     requireNonNullElse(asked.replaceAfterMillis(), basis.replaceAfterMillis())));
             // A cluster whose trims are paused keeps everything. Only the limits that the operator gives are vouched
-            // for, and no table's own is among them.
+            // for, and no table's own is among them. After a loss, a table may have had one that nothing shows.
             RetentionRules rules = catalog.rules();
-            boolean givesLimits = (rules == null || rules.areUniform())
+            boolean givesLimits = !isInDoubt() && (rules == null || rules.areUniform())
                     && asked.retentionMillis() != null
                     && (asked.retentionBytes() != null || !after.limitsSize());
             ClusterSettings before = mayBePaused() && !givesLimits ? null : catalog.settings();

@@ -69,7 +69,7 @@ final class RecoveryPlanner {
     List<Recovered> planAll(int fallback) {
         return catalog.holdings().stream()
                 .filter(holding -> !mayBeCalledOff(holding.shard()))
-                .map(holding -> planIfStuck(holding.shard(), fallback))
+                .map(holding -> planWithFiles(holding.shard(), fallback))
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -81,11 +81,28 @@ final class RecoveryPlanner {
     }
 
     Recovered plan(int shard, int fallback) {
-        Recovered step = planIfStuck(shard, fallback);
+        Recovered step = planWithFiles(shard, fallback);
         if (step == null) {
             throw needless(shard);
         }
         return step;
+    }
+
+    /** Returns whether a plan may lose more than its log shows, since its survivor is still copying or mending files. */
+    boolean lacksFiles(Recovered step) {
+        return step.shard() != Catalog.SHARD && step.lastTerm() > 0 && census.lacksHistory(step.survivor(), step.shard());
+    }
+
+    /** Of equal logs, one that has all its files is the better. */
+    private @Nullable Recovered planWithFiles(int shard, int fallback) {
+        Recovered first = planIfStuck(shard, fallback);
+        return first == null || !lacksFiles(first)
+                ? first
+                : first.voters().stream()
+                        .map(node -> planIfStuck(shard, node))
+                        .filter(other -> other != null && !lacksFiles(other))
+                        .findFirst()
+                        .orElse(first);
     }
 
     /** Returns whether a shard is still stuck. Throws unless it would be recovered from the same log as was planned. */
@@ -184,7 +201,8 @@ final class RecoveryPlanner {
                         .millisOf(
                                 shard == Catalog.SHARD
                                         ? Succession.of(catalog, shard).lastDatedThrough(safe)
-                                        : safe));
+                                        : safe),
+                false);
     }
 
     /**

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import org.jspecify.annotations.Nullable;
+import braid.link.LinkProtocol.Hello;
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -83,7 +86,7 @@ public final class ShardRecovery {
         context.dispatcher()
                 .serve(
                         PlanRecovery.class,
-                        (link, asked) -> patiently(() -> survey().thenApply(census -> plan(asked, census))));
+                        (link, asked) -> patiently(() -> survey().thenApply(census -> plan(asked, census, link.remote()))));
         context.dispatcher()
                 .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
         context.dispatcher()
@@ -113,14 +116,17 @@ public final class ShardRecovery {
                         .toList());
     }
 
-    private Recoveries plan(PlanRecovery asked, Census census) {
+    private Recoveries plan(PlanRecovery asked, Census census, @Nullable Hello asker) {
         RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
-        return new Recoveries(
-                asked.shards().isEmpty()
-                        ? planner.planAll(context.self())
-                        : asked.shards().stream()
-                                .map(shard -> planner.plan(shard, context.self()))
-                                .toList());
+        List<Recovered> steps = asked.shards().isEmpty()
+                ? planner.planAll(context.self())
+                : asked.shards().stream()
+                        .map(shard -> planner.plan(shard, context.self()))
+                        .toList();
+        boolean hasVersion9 = asker != null && Math.min(asker.version(), AdoptedVersion.in(catalog)) >= 9;
+        return new Recoveries(steps.stream()
+                .map(step -> hasVersion9 && planner.lacksFiles(step) ? step.lackingFiles() : step)
+                .toList());
     }
 
     /** Leaves out the shards that have come back by themselves. */

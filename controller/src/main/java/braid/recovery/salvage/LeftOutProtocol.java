@@ -1,5 +1,8 @@
 package braid.recovery.salvage;
 
+import org.jspecify.annotations.Nullable;
+import braid.wire.Since;
+import braid.model.TableStamps;
 import braid.link.Request;
 import braid.shard.loss.TermIds;
 import braid.wire.Message;
@@ -12,6 +15,7 @@ public final class LeftOutProtocol implements Vocabulary.Protocol {
     @Tag(400)
     public record ReadTermIds(int ofShard, long term) implements Request<LoggedTerms> {}
 
+    /** {@code lostValues} says up to where each table may lack latest values, though the log is there. */
     @Tag(401)
-    record LoggedTerms(TermIds ids) implements Message {}
+    record LoggedTerms(TermIds ids, @Since(9) @Nullable TableStamps lostValues) implements Message {}
 }

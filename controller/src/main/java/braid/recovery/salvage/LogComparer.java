@@ -1,7 +1,10 @@
 package braid.recovery.salvage;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import braid.model.TableStamps;
+import braid.model.Stamps;
+import braid.compaction.ValueLosses;
+import braid.catalog.Catalog;
+import braid.catalog.AdoptedVersion;
 import braid.link.Dispatcher;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -19,7 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds where a log that a forced recovery has left out parts from the shard's present log, by the {@link TermIds} of both. */
-record LogComparer(Shards shards, Peers peers) {
+record LogComparer(Shards shards, Peers peers, Catalog catalog) {
     /**
      * How much the cluster has of a left-out replica. It holds only while the replica and the shard's era stay as they were, so it
      * is used at once and never stored.
@@ -27,10 +30,19 @@ record LogComparer(Shards shards, Peers peers) {
      * @param term of the era that the shard was in
      * @param keptThrough the cluster lacks the replica's changes after this stamp
      * @param filesAreSpare whether the cluster can do without the replica's files of what both logs have
+     * @param lostValues up to where the cluster may lack each table's latest values, whatever its log has
      */
-    record Comparison(ReplicaStatus replica, long term, long keptThrough, boolean filesAreSpare) {
+    record Comparison(ReplicaStatus replica, long term, long keptThrough, boolean filesAreSpare, TableStamps lostValues) {
         /** The cluster lacks no change. */
         static final long ALL = Long.MAX_VALUE;
+
+        Comparison(ReplicaStatus replica, long term, long keptThrough) {
+            this(replica, term, keptThrough, true, TableStamps.NONE);
+        }
+
+        boolean findsNoLoss() {
+            return keptThrough == ALL && lostValues.equals(TableStamps.NONE);
+        }
 
         int shard() {
             return replica.shard();
@@ -43,7 +55,13 @@ record LogComparer(Shards shards, Peers peers) {
             if (replica == null || Eras.of(replica.lastTerm()) != Eras.of(read.term())) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, "This node has no log of the shard's present history.");
             }
-            return completedFuture(new LoggedTerms(TermIds.of(shardOf(replica))));
+            Shard shard = shardOf(replica);
+            if (shards.lacksFiles(shard)) {
+                throw new BraidException(ErrorCode.BUSY, "This node has yet to find out which latest values are left.");
+            }
+            return ValueLosses.in(shard)
+                    .thenApply(lost -> new LoggedTerms(
+                            TermIds.of(shard), AdoptedVersion.in(catalog) >= 9 ? lost.unlessUniform() : null));
         });
     }
 
@@ -76,7 +94,7 @@ record LogComparer(Shards shards, Peers peers) {
                                     new OfferFiles(
                                             leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
                             .handle((done, refusal) ->
-                                    new Comparison(leftOut, succession.term(), keptThrough, refusal == null));
+                                    new Comparison(leftOut, succession.term(), keptThrough, refusal == null, TableStamps.stored(Stamps.NONE, present.lostValues())));
                 });
     }
 

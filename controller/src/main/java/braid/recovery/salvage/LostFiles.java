@@ -3,6 +3,8 @@ package braid.recovery.salvage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Arrays;
+import braid.model.TableStamps;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -50,7 +52,7 @@ public final class LostFiles {
 
     /** One replica's part in an attempt. It has no file's name if it only helps to name tables. */
     private record Job(
-            StoredLog log, long keptThrough, @Nullable String name) {}
+            StoredLog log, long keptThrough, TableStamps lostValues, @Nullable String name) {}
 
     private final Host host;
     private final Shards shards;
@@ -124,6 +126,7 @@ public final class LostFiles {
                 .map(each -> new Job(
                         requireNonNull(shards.get(each.shard())).replica().wholeLog(),
                         each.keptThrough(),
+                        each.lostValues(),
                         covers(each) ? null : nameFor(each)))
                 .toList();
         List<Fact> copy = catalog.factsAfter(Edition.NONE);
@@ -160,7 +163,11 @@ public final class LostFiles {
             List<String> records = ownCatalog().onlyHere();
             return records.isEmpty() ? null : name("catalog", log, records);
         }
-        return comparison.keptThrough() == Comparison.ALL ? null : name(log.shard(), log, comparison.keptThrough());
+        // The stamps of a loss of values may yet move, but they decide nothing beyond which tables are saved.
+        int[] lacking = comparison.lostValues().tables();
+        return comparison.findsNoLoss()
+                ? null
+                : name(log.shard(), log, comparison.keptThrough() + (lacking.length == 0 ? "" : Arrays.toString(lacking)));
     }
 
     private static String name(Object shard, ReplicaStatus log, Object lacking) {
@@ -198,7 +205,7 @@ public final class LostFiles {
                             name,
                             shard == Catalog.SHARD
                                     ? ReplicaChanges.ofCatalog(inOrder.get(i), names, records)
-                                    : ReplicaChanges.ofShard(inOrder.get(i), names));
+                                    : ReplicaChanges.ofShard(inOrder.get(i), names, jobs.get(i).lostValues));
                 }
             } catch (Disk.FullException noRoom) {
                 failed.put(shard, "Free some room on its disk.");

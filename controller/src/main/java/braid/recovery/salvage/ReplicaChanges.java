@@ -1,5 +1,7 @@
 package braid.recovery.salvage;
 
+import java.util.HashMap;
+import braid.model.TableStamps;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Fact;
@@ -19,8 +21,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** The changes that a replica itself has. */
-public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Contents contents) implements LostChanges {
+/**
+ * The changes that a replica itself has.
+ *
+ * @param logsKeptThrough by table, how far the cluster has its log, if it has lost latest values up to there all the same
+ */
+public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Contents contents, Map<Integer, Long> logsKeptThrough) implements LostChanges {
+    /** No log has a term with this id, so a put does not take such a change for one that the table has had. */
+    private static final int NO_TERM = 0;
+
     /** Returns all that the replicas in a stopped node's folder have, since nothing there shows what the cluster has now. Blocks. */
     public static List<LostChanges> allOn(Disk disk) throws IOException {
         List<Fact> copy = CatalogCopy.factsOn(disk);
@@ -48,7 +57,7 @@ public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Conten
                         .collect(Collectors.toMap(replica -> replica, replica -> Stamps.NONE)));
         for (StoredShard replica : replicas) {
             if (replica.log().shard() != Catalog.SHARD) {
-                all.add(ofShard(replica, names));
+                all.add(ofShard(replica, names, TableStamps.NONE));
             }
         }
         return all;
@@ -64,15 +73,29 @@ public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Conten
         }
     }
 
-    static ReplicaChanges ofShard(StoredShard replica, TableNames names) throws IOException {
+    static ReplicaChanges ofShard(StoredShard replica, TableNames names, TableStamps lostValues) throws IOException {
         ShardHoldings holdings = new ShardHoldings(replica);
-        List<TablePart> tables = names.partsOf(replica);
-        List<String> caveats = tables.stream().flatMap(holdings::caveatsOf).toList();
-        return new ReplicaChanges(replica, holdings, contentsOf(replica, names, tables, caveats));
+        List<TablePart> tables = new ArrayList<>();
+        List<String> caveats = new ArrayList<>();
+        Map<Integer, Long> logsKeptThrough = new HashMap<>();
+        for (TablePart table : names.partsOf(replica)) {
+            long onlyHere = Math.min(table.keptThrough(), holdings.valuesBeyond(table.id(), lostValues));
+            if (onlyHere != Stamps.NONE) {
+                // The table's changes after the values are newer, so a put must compare from there.
+                TablePart fromValues = new TablePart(table.id(), table.name(), onlyHere, table.resentThrough());
+                logsKeptThrough.put(table.id(), table.keptThrough());
+                tables.add(fromValues);
+                holdings.caveatsOf(table, Stamps.NONE).forEach(caveats::add);
+            } else if (replica.hasChangeAfter(table.id(), table.keptThrough())) {
+                tables.add(table);
+                holdings.caveatsOf(table, table.keptThrough()).forEach(caveats::add);
+            }
+        }
+        return new ReplicaChanges(replica, holdings, contentsOf(replica, names, tables, caveats), logsKeptThrough);
     }
 
     static ReplicaChanges ofCatalog(StoredShard replica, TableNames names, List<String> records) throws IOException {
-        return new ReplicaChanges(replica, new ShardHoldings(replica), contentsOf(replica, names, List.of(), records));
+        return new ReplicaChanges(replica, new ShardHoldings(replica), contentsOf(replica, names, List.of(), records), Map.of());
     }
 
     private static Contents contentsOf(
@@ -84,9 +107,13 @@ public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Conten
     @Override
     public void readPieces(Predicate<TablePart> wanted, BiConsumer<TablePart, TermPiece> use) throws IOException {
         for (TablePart table : contents.tables().stream().filter(wanted).toList()) {
+            if (logsKeptThrough.containsKey(table.id())) {
+                holdings.readValues(
+                        table.id(), table.keptThrough(), piece -> use.accept(table, new TermPiece(NO_TERM, piece)));
+            }
             holdings.read(
                     table.id(),
-                    table.keptThrough(),
+                    logsKeptThrough.getOrDefault(table.id(), table.keptThrough()),
                     piece -> use.accept(table, new TermPiece(replica.termIdAt(piece.stamp()), piece)));
         }
     }

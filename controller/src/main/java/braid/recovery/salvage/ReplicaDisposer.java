@@ -77,7 +77,7 @@ public final class ReplicaDisposer {
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.spreader = spreader;
-        this.comparer = new LogComparer(shards, context.peers());
+        this.comparer = new LogComparer(shards, context.peers(), catalog);
         this.lostFiles = lostFiles;
         this.lostSuccessors = new LostSuccessors(catalog, context.leaders());
     }
@@ -219,7 +219,7 @@ public final class ReplicaDisposer {
         int shard = leftOut.shard();
         if (lostSuccessors.include(shard)) {
             long kept = comparer.hasChanges(leftOut) ? Stamps.NONE : Comparison.ALL;
-            return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), kept, true)));
+            return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), kept)));
         }
         Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
@@ -229,7 +229,7 @@ public final class ReplicaDisposer {
             return comparer.compare(leftOut, successionOf(shard), holder.get(), soundCopiesOf(shard, census) < 2)
                     .handle((found, unanswered) -> Optional.ofNullable(found));
         }
-        return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), Comparison.ALL, true)));
+        return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), Comparison.ALL)));
     }
 
     private CompletableFuture<?> saveAndDiscard(List<Comparison> compared, boolean wholly) {
@@ -397,7 +397,7 @@ public final class ReplicaDisposer {
 
     private Comparison wholeCatalog() {
         return new Comparison(
-                requireNonNull(replicas.status(Catalog.SHARD)), presentTerm(Catalog.SHARD), Comparison.ALL, true);
+                requireNonNull(replicas.status(Catalog.SHARD)), presentTerm(Catalog.SHARD), Comparison.ALL);
     }
 
     /** Returns a node with the shard's present log. Without a leader, most of the others must have it: they may need this node's vote. */

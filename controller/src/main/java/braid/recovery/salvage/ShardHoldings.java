@@ -1,5 +1,7 @@
 package braid.recovery.salvage;
 
+import braid.model.TableStamps;
+import braid.model.Stamps;
 import braid.compaction.StoredValues;
 import braid.model.ErasedKeys;
 import braid.model.Piece;
@@ -35,7 +37,7 @@ final class ShardHoldings {
 
     /** Hands over what it holds of a table after a stamp, and each key's changes in the order in which they were saved. */
     void read(int table, long after, Consumer<Piece> use) throws IOException {
-        Consumer<Piece> unlessErased = piece -> use.accept(Objects.requireNonNullElse(erased.eraseIn(piece), piece));
+        Consumer<Piece> unlessErased = unlessErased(use);
         // Where history really begins shows only in reading it.
         boolean[] areValuesDue = {beginsWithValues(table, after)};
         replica.read(table, after, piece -> {
@@ -50,9 +52,18 @@ final class ShardHoldings {
         }
     }
 
-    /** Returns what an operator must know of a table's changes that {@link #read} cannot give. */
-    Stream<String> caveatsOf(TablePart table) {
-        if (!beginsWithValues(table.id(), table.keptThrough())) {
+    /** Returns up to where it has values of a table that another replica with the same log has lost, or 0. */
+    long valuesBeyond(int table, TableStamps lostElsewhere) {
+        return values.throughIfBetter(table, lostElsewhere.of(table));
+    }
+
+    void readValues(int table, long through, Consumer<Piece> use) {
+        values.read(table, Stamps.NONE, through, unlessErased(use));
+    }
+
+    /** Returns what an operator must know of a table's changes after a stamp that {@link #read} cannot give. */
+    Stream<String> caveatsOf(TablePart table, long after) {
+        if (!beginsWithValues(table.id(), after)) {
             return Stream.empty();
         }
         String trimmed =
@@ -60,8 +71,12 @@ final class ShardHoldings {
                         .formatted(table.name());
         String lacking = "This node was still copying latest values of table %s in shard %d. Put another node's too."
                 .formatted(table.name(), replica.log().shard());
-        boolean lacksSome = values.lackSome(table.id(), table.keptThrough(), replica.trimmedThrough(table.id()));
+        boolean lacksSome = values.lackSome(table.id(), after, replica.trimmedThrough(table.id()));
         return (lacksSome ? List.of(trimmed, lacking) : List.of(trimmed)).stream();
+    }
+
+    private Consumer<Piece> unlessErased(Consumer<Piece> use) {
+        return piece -> use.accept(Objects.requireNonNullElse(erased.eraseIn(piece), piece));
     }
 
     private boolean beginsWithValues(int table, long after) {

@@ -70,12 +70,9 @@ final class TableNames {
                 .orElse(0);
     }
 
-    /** Returns the tables of which a replica has changes that the cluster may lack. Of a lost table, that is all. */
+    /** Returns each table that a replica has had, with the stamp after which the cluster may lack its changes. Of a lost table, it lacks all. */
     List<TablePart> partsOf(StoredShard replica) {
-        return replica.tables().stream()
-                .map(id -> partOf(replica, id))
-                .filter(part -> replica.hasChangeAfter(part.id(), part.keptThrough()))
-                .toList();
+        return replica.tables().stream().map(id -> partOf(replica, id)).toList();
     }
 
     private TablePart partOf(StoredShard replica, int id) {

@@ -364,6 +364,21 @@ class LostFilesTest {
         assertThat(ReturningNodes.salvage(cluster, 1).records()).containsExactly("setting retention = 2d");
     }
 
+    @Test
+    void aNodeWithLostFilesAndNoReplicasIsNotRemovedFromASmallCluster() {
+        writeWithoutNodeZero("lost");
+        var admin = cluster.connect(0).admin();
+        cluster.await(ForcedRecovery.ofAll(admin));
+        cluster.runFor(2_000);
+        cluster.await(admin.remove(2));
+        cluster.await(admin.drain(1));
+        cluster.start(3);
+        cluster.start(1);
+        ReturningNodes.await(cluster, 1);
+
+        assertThat(cluster.refusal(admin.remove(1))).hasMessageContaining("files of lost changes");
+    }
+
     private String sealedFile() {
         cluster.writeNoise("orders", 500);
         int leader = cluster.node(0).shards().get(0).replica().leader();

@@ -2,6 +2,7 @@ package braid.recovery.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.AdminProtocol.Recovered;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -46,6 +47,45 @@ class LostValuesTest {
         ReturningNodes.Salvaged found = ReturningNodes.salvage(cluster, 1);
         assertThat(found.keys().get("customers")).containsExactlyInAnyOrderElementsOf(lost);
         assertThat(found.records()).isNotEmpty().allMatch(line -> line.contains("Deletes among those may be missing"));
+    }
+
+    @Test
+    void valuesThatTheSurvivorWasStillCopyingAreNamedInThePreviewAndSaved() {
+        cluster.runFor(1_000);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(from.equals("db0") && envelope.message().getClass().getSimpleName().equals("GetValuePages"))) {
+                forward.accept(envelope, 0);
+            }
+        });
+        cluster.kill(0);
+        List<String> keys = IntStream.range(0, 30).mapToObj(i -> "key" + i).toList();
+        keys.forEach(key -> put(key, "1"));
+        awaitTrims();
+        cluster.start(0);
+        cluster.runFor(5_000);
+        cluster.kill(1, 2);
+        cluster.world.network().intercept(null);
+        cluster.runFor(4_000);
+        assertThat(cluster.await(cluster.connect(0).admin().previewRecovery())).anyMatch(Recovered::lacksFiles);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.runFor(5_000);
+
+        cluster.start(1);
+        cluster.start(2);
+        cluster.runFor(20_000);
+
+        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("customers")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void theRetentionIsNotConfirmedUnseenAfterALossThoughNoTableIsKnownToHaveItsOwn() {
+        Admin admin = others.admin();
+        cluster.await(admin.previewDropTable("customers").thenCompose(admin::dropTable));
+        cluster.runFor(2_000);
+        cluster.kill(0);
+        recoverFromNodeZero();
+
+        assertThat(cluster.await(admin.previewSettings(Duration.ofDays(1), null, null)).shortens()).isTrue();
     }
 
     @Test

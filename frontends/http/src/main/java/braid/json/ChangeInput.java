@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.model.Limits;
 import braid.model.ChangeFormat;
 import braid.model.Header;
 import braid.wire.ByteWriter;
@@ -23,7 +24,11 @@ public record ChangeInput(
 
     /** A delete has no value. */
     public ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers) {
-        this(encode(key, value, headers), null);
+        this(key, value, headers, Limits.VALUE_BYTES);
+    }
+
+    ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers, int valueLimit) {
+        this(encode(key, value, headers, valueLimit), null);
     }
 
     /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key or in a pinned table, it goes to the partition of that number. */
@@ -52,6 +57,11 @@ public record ChangeInput(
         return decode().headers();
     }
 
+    /** Returns whether only a named writer can save it. That happens only to a salvaged change. */
+    public boolean isOutsize() {
+        return salvaged != null && (decode().valueLength() > Limits.VALUE_BYTES || bytes() > Limits.CHANGE_BYTES);
+    }
+
     /** Returns roughly the memory that the change takes. */
     public int bytes() {
         return encoded.length();
@@ -64,9 +74,9 @@ public record ChangeInput(
         return change;
     }
 
-    private static Bytes encode(Bytes key, @Nullable Bytes value, List<Header> headers) {
+    private static Bytes encode(Bytes key, @Nullable Bytes value, List<Header> headers, int valueLimit) {
         ByteWriter out = new ByteWriter(key.length() + (value == null ? 0 : value.length()) + 32);
-        ChangeFormat.write(out, key, value, headers);
+        ChangeFormat.write(out, key, value, headers, valueLimit);
         return Bytes.of(out.toArray());
     }
 }

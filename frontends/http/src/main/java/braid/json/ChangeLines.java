@@ -122,7 +122,7 @@ public final class ChangeLines {
                 position++;
             }
             line.writeRaw(buffer, start, position - start);
-            if (line.size() > LINE_BYTES) {
+            if (line.size() > LINE_BYTES && !isLongSalvage()) {
                 throw new BraidException(
                         ErrorCode.TOO_LARGE,
                         "The line is longer than " + LINE_BYTES + " bytes. A value may have " + Limits.VALUE_BYTES
@@ -134,6 +134,10 @@ public final class ChangeLines {
             }
         }
         return line.size() > 0;
+    }
+
+    private boolean isLongSalvage() {
+        return line.size() <= 8 * Limits.NAMED_VALUE_BYTES && line.view().startsWith(Bytes.utf8(Salvaged.START_OF_LINE));
     }
 
     private boolean fill() throws IOException {

@@ -97,6 +97,9 @@ public final class ChangeWriter {
             @Nullable String table, int partition, long sequence, ChangeFormat change, @Nullable Salvaged salvaged)
             throws IOException {
         json.writeStartObject();
+        if (salvaged != null) {
+            json.writeStringField(Salvaged.FIELD, salvaged.toString());
+        }
         if (table != null) {
             field(TABLE).writeString(table);
         }
@@ -113,9 +116,6 @@ public final class ChangeWriter {
         }
         if (change.hasTimestamp()) {
             json.writeNumberField("timestamp", change.timestamp());
-        }
-        if (salvaged != null) {
-            json.writeStringField(Salvaged.FIELD, salvaged.toString());
         }
         json.writeEndObject();
     }

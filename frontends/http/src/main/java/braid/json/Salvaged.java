@@ -33,6 +33,9 @@ public record Salvaged(
 
     static final String FIELD = "salvaged";
 
+    /** A line that begins so may have a value as large as a named writer's. */
+    static final String START_OF_LINE = "{\"" + FIELD + "\":";
+
     /** The header that has the {@link #id} once the change is saved again. */
     static final String HEADER = "braid.salvaged";
 

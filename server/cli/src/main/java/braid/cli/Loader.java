@@ -1,7 +1,7 @@
 package braid.cli;
 
+import braid.wire.Bytes;
 import braid.client.BraidClient;
-import braid.client.Saved;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
@@ -25,7 +25,7 @@ final class Loader {
 
     private static final int OVERHEAD_BYTES = 256;
 
-    private record Write(CompletableFuture<Saved> result, int weight) {}
+    private record Write(CompletableFuture<?> result, int weight) {}
 
     private final BraidClient client;
     private final String table;
@@ -82,13 +82,29 @@ final class Loader {
                 if (!wanted.test(change)) {
                     continue;
                 }
-                int weight = Math.min(WINDOW_BYTES, change.bytes() + OVERHEAD_BYTES);
+                // Two writers keep no order between them, so an outsize change takes the whole window.
+                boolean isOutsize = change.isOutsize();
+                int weight = isOutsize ? WINDOW_BYTES : Math.min(WINDOW_BYTES, change.bytes() + OVERHEAD_BYTES);
                 window.acquire(weight);
-                inFlight.add(Optional.of(new Write(client.writer().write(table, change.decode()), weight)));
+                CompletableFuture<?> result = isOutsize ? writeOutsize(change) : client.writer().write(table, change.decode());
+                inFlight.add(Optional.of(new Write(result, weight)));
             }
         } finally {
             inFlight.add(Optional.empty());
         }
+    }
+
+    /** The name lasts for one change. It is dropped first too, since an interrupted put's mark would pass this change for saved. */
+    private CompletableFuture<?> writeOutsize(ChangeInput change) {
+        String name = table + ".salvage";
+        return client.namedWriters()
+                .drop(name)
+                .thenCompose(dropped -> client.openNamedWriter(name))
+                .thenComposeAsync(writer -> {
+                    writer.write(table, change.key(), change.value(), change.headers(), Bytes.utf8("1"));
+                    return writer.flush().whenCompleteAsync((saved, error) -> writer.close());
+                })
+                .thenCompose(saved -> client.namedWriters().drop(name));
     }
 
     private void await(Write oldest) {

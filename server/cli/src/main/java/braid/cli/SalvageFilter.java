@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.model.KeyDigest;
 import braid.cli.SalvagedKey.Bounds;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
@@ -22,7 +23,6 @@ import braid.model.Words;
 import braid.protocol.Deadlines;
 import braid.protocol.ReadProtocol.FindRecovered;
 import braid.protocol.ReadProtocol.Recovered;
-import braid.protocol.SourceProtocol.SourceStatus;
 import braid.wire.Bytes;
 import java.io.InterruptedIOException;
 import java.io.PrintStream;
@@ -149,7 +149,12 @@ final class SalvageFilter {
         if (lines.isEmpty()) {
             return;
         }
-        requireNoSource();
+        SalvageTarget target = new SalvageTarget(client, feed);
+        target.requireNoSource();
+        Map<KeyDigest, Long> erasures = target.erasures();
+        if (!erasures.isEmpty()) {
+            keys.forEach((name, key) -> key.onErasure(erasures.getOrDefault(KeyDigest.of(name.bytes()), Stamps.NONE)));
+        }
         awaitLateWrites();
         try {
             read(Start.afterStamp(lines.stream()
@@ -186,31 +191,6 @@ final class SalvageFilter {
                 "A named writer may have written the lines of %s, and then sends them again by itself.");
     }
 
-    /** A repair cannot delete a row that the table lacks, so a line that is saved after it could stay for good. */
-    private void requireNoSource() {
-        List<SourceStatus> sources;
-        try {
-            sources = client.await(client.admin().sources().list());
-        } catch (BraidException refusal) {
-            if (refusal.code() == ErrorCode.FORBIDDEN) {
-                return; // The lines themselves say that a named writer may send them again.
-            }
-            throw refusal;
-        }
-        for (SourceStatus source : sources) {
-            String name = source.spec().name();
-            if (feed.name().startsWith(source.spec().tableNamed(""))
-                    && client.await(client.admin().sources().show(name)).progress().tables().stream()
-                            .anyMatch(table -> table.into().equals(feed.name()))) {
-                throw new BraidException(
-                        ErrorCode.CONFLICT,
-                        ("Source '%s' writes this table, and a salvage could bring back rows that its database has deleted. Nothing was"
-                                        + " saved. Run 'braid source repair %1$s', or if the database is gone, drop the source first.")
-                                .formatted(name));
-            }
-        }
-    }
-
     /** Takes each change again, in order. */
     boolean isWanted(ChangeInput change) {
         if (change.salvaged() == null) {
@@ -227,6 +207,7 @@ final class SalvageFilter {
         }
         boolean isWanted = switch (obstacleTo(line)) {
             case NONE -> true;
+            case ERASED -> false;
             case RESENT, DOUBTFUL -> doubtful == Choice.SAVE;
             case NEWER -> outdated == Choice.SAVE;
         };
@@ -238,6 +219,11 @@ final class SalvageFilter {
         if (repeats + skipped > 0) {
             out.println("Left out %s that the table has, and skipped %d."
                     .formatted(Words.count(repeats, "change"), skipped));
+        }
+        Set<@Nullable SalvagedKey> erased = heldBy(Obstacle.ERASED);
+        if (!erased.isEmpty()) {
+            out.println("Skipped the lines of %s, for an erasure. To save one that was written after it, remove its field \"salvaged\"."
+                    .formatted(describe(erased::contains)));
         }
     }
 
@@ -342,16 +328,20 @@ final class SalvageFilter {
     }
 
     private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {
-        Set<@Nullable SalvagedKey> held = IntStream.range(0, lines.size())
-                .filter(line -> !present.get(line) && obstacleTo(line) == obstacle)
-                .mapToObj(line -> lines.get(line).key())
-                .collect(Collectors.toCollection(HashSet::new));
+        Set<@Nullable SalvagedKey> held = heldBy(obstacle);
         if (choice == null && !held.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "%s Nothing was saved. Add '%s skip' to leave those lines out, or '%2$s save' to save them after what the table has."
                             .formatted(finding.formatted(describe(held::contains)), option));
         }
+    }
+
+    private Set<@Nullable SalvagedKey> heldBy(Obstacle obstacle) {
+        return IntStream.range(0, lines.size())
+                .filter(line -> !present.get(line) && obstacleTo(line) == obstacle)
+                .mapToObj(line -> lines.get(line).key())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private String describe(Predicate<SalvagedKey> which) {

@@ -19,7 +19,10 @@ final class SalvagedKey {
         DOUBTFUL,
 
         /** A change that was written after the recovery that lost the line, or after its shard had ended. */
-        NEWER
+        NEWER,
+
+        /** An erasure that the line's own history did not have. */
+        ERASED
     }
 
     /**
@@ -42,6 +45,7 @@ final class SalvagedKey {
 
     private long lastWritten = Stamps.NONE;
     private long lastOther = Stamps.NONE;
+    private long erasedThrough = Stamps.NONE;
 
     private int lastLinePresent = -1;
     private @Nullable Bounds ofLineRead;
@@ -81,9 +85,15 @@ final class SalvagedKey {
         }
     }
 
+    void onErasure(long through) {
+        erasedThrough = through;
+    }
+
     /** Takes whether retention may have removed changes from after the histories parted. A line that the table has is later than those. */
     Obstacle obstacleTo(int line, Bounds bounds, boolean hasGap) {
-        if (hasNewerThan(bounds)) {
+        if (erasedThrough != Stamps.NONE && erasedThrough >= bounds.keptThrough) {
+            return Obstacle.ERASED;
+        } else if (hasNewerThan(bounds)) {
             return Obstacle.NEWER;
         }
         boolean isInDoubt = lastLinePresent < 0 ? hasGap : line < lastLinePresent;

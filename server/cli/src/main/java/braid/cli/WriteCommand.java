@@ -55,7 +55,7 @@ abstract class WriteCommand extends ClientCommand {
         return Values.positiveDuration(timeout);
     }
 
-    static Saved await(CompletableFuture<Saved> write, Duration patience) {
+    static <T> T await(CompletableFuture<T> write, Duration patience) {
         try {
             return write.get(patience.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {

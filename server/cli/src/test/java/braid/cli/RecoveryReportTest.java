@@ -34,11 +34,17 @@ class RecoveryReportTest {
 
     @Test
     void aShardWithNoLogIsSaidToLoseItsGroups() {
-        Recovered empty = new Recovered(7, 1, 0, List.of(3, 4, 5), List.of(), 0, 0, List.of(1), null, 0, List.of(), 0);
+        Recovered empty = new Recovered(7, 1, 0, List.of(3, 4, 5), List.of(), 0, 0, List.of(1), null, 0, List.of(), 0, false);
 
         assertThat(RecoveryReport.of(List.of(step(0, 9, null), empty), false))
                 .contains("No log is left of shard 7, so the groups that were kept there are lost");
         assertThat(RecoveryReport.of(List.of(step(0, 9, null)), false)).doesNotContain("groups");
+    }
+
+    @Test
+    void aSurvivorThatLacksFilesIsNamed() {
+        assertThat(RecoveryReport.of(List.of(step(0, 9, null), step(1, 9, null).lackingFiles()), false))
+                .contains("The survivor of shard 1 is still copying");
     }
 
     private static Recovered step(int shard, int second, OtherSurvivor other) {
@@ -56,6 +62,6 @@ class RecoveryReportTest {
                 other,
                 0,
                 List.of(),
-                Stamps.toMillis(stamp));
+                Stamps.toMillis(stamp), false);
     }
 }

@@ -88,6 +88,6 @@ class SavedPlanTest {
 
     private static Recovered step(int shard, int survivor) {
         return new Recovered(
-                shard, survivor, 5, List.of(0), List.of(), 1, 6, List.of(survivor), null, 0, List.of(0), 0);
+                shard, survivor, 5, List.of(0), List.of(), 1, 6, List.of(survivor), null, 0, List.of(0), 0, false);
     }
 }

@@ -2,6 +2,9 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import braid.model.Limits;
+import braid.wire.Bytes;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -93,6 +96,45 @@ class TrimmedSalvageTest {
         shell.run("put", "orders", "--file", file(), "--doubtful", "skip").succeeded();
 
         assertThat(table()).containsExactly("stock=new");
+    }
+
+    @Test
+    void aKeyThatHasBeenErasedSinceStaysErased() throws Exception {
+        writeToBoth("stock", "new");
+        addLine("ada", "Milan", lastStamp + 1);
+        addLine("bob", "Oslo", lastStamp + 2);
+        try (BraidClient client = BraidClient.connect(cluster.servers())) {
+            client.await(client.admin().erase("orders", Bytes.utf8("ada")));
+        }
+
+        shell.run("put", "orders", "--file", file(), "--outdated", "save", "--doubtful", "save").succeeded();
+
+        assertThat(table()).containsExactly("stock=new", "bob=Oslo");
+    }
+
+    @Test
+    void aNamedWritersLargestValueIsSavedOnceAndInOrder() throws Exception {
+        writeToBoth("stock", "new");
+        addLine("photo", "before", lastStamp + 1);
+        lines.add("{\"salvaged\":\"%s\", \"key\": \"photo\", \"value\": \"%s\"}"
+                .formatted(
+                        new Salvaged(0, 7, lastStamp + 2, 0, lines.size() + 1, Stamps.NONE, 0, 0, 1),
+                        "x".repeat(Limits.NAMED_VALUE_BYTES)));
+        addLine("photo", "after", lastStamp + 3);
+
+        shell.run("put", "orders", "--file", file()).succeeded();
+        shell.run("put", "orders", "--file", file()).succeeded();
+
+        try (BraidClient client = BraidClient.connect(cluster.servers());
+                Reader reader = client.reader(ReadOptions.feed("orders").from(Start.earliest()).untilNow())) {
+            List<Integer> sizes = new ArrayList<>();
+            while (!reader.isFinished()) {
+                Optional.ofNullable(reader.poll(Duration.ofSeconds(10)))
+                        .ifPresent(batch -> batch.forEach(change -> sizes.add(change.value().length())));
+            }
+            assertThat(sizes).containsExactly(3, 6, Limits.NAMED_VALUE_BYTES, 5);
+            assertThat(client.await(client.namedWriters().list())).isEmpty();
+        }
     }
 
     private boolean hasExpired(long stamp) {

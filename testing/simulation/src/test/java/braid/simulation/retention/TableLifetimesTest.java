@@ -132,7 +132,7 @@ class TableLifetimesTest extends Story {
         startWithClicks(Policy.DEFAULT, A_MINUTE);
 
         for (int i = 0; i < 900; i++) {
-            world.await(admin().changeRetention(preview("orders", Duration.ofHours(30 + i).toMillis(), null)));
+            world.await(admin().changeRetention(preview("orders", Duration.ofHours(2).plusSeconds(i).toMillis(), null)));
             world.runFor(100_000);
         }
 
