@@ -3,7 +3,6 @@ package braid.postgres;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -21,6 +20,7 @@ final class Session implements AutoCloseable {
     private final Checkpoint start;
     private final SlotStream stream;
     private final Rounds rounds;
+    private final ChangeSink sink;
     private final ValueFormats formats;
     private final Continuity continuity;
     private final Output output;
@@ -41,6 +41,8 @@ final class Session implements AutoCloseable {
     Session(
             SlotStream stream,
             Rounds rounds,
+            Database catalog,
+            SourceConfig source,
             ChangeJson json,
             ValueFormats formats,
             ChangeSink sink,
@@ -50,6 +52,7 @@ final class Session implements AutoCloseable {
             Budget notes) {
         this.stream = stream;
         this.rounds = rounds;
+        this.sink = sink;
         this.formats = formats;
         this.checkpoints = checkpoints;
         this.backfills = backfills;
@@ -58,7 +61,8 @@ final class Session implements AutoCloseable {
         output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
         copier = new Copier(start, output, json, visibility, notes);
-        tables = new CapturedTables(start, output, json, copier);
+        tables = new CapturedTables(
+                start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity));
         live = new LiveChanges(output, json, tables, copier);
     }
 
@@ -76,7 +80,9 @@ final class Session implements AutoCloseable {
         long now = System.nanoTime();
         if (rounds.isIdle() && now - roundEnded >= pauseNanos()) {
             boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
-            rounds.start(new Round(UUID.randomUUID().toString(), survey, copier.openWindow(tables.captured())));
+            surveyed = survey ? now : surveyed;
+            Optional<Chunk.Request> request = copier.openWindow(tables.captured());
+            rounds.start(new Round(UUID.randomUUID().toString(), survey, request, sink.clusterVersion()));
         }
     }
 
@@ -86,7 +92,7 @@ final class Session implements AutoCloseable {
     }
 
     private long pauseNanos() {
-        if (!copier.hasWork()) {
+        if (!copier.hasDueWork()) {
             return HEARTBEAT_NANOS;
         }
         return chunkFailed ? RETRY_NANOS : 0;
@@ -111,8 +117,6 @@ final class Session implements AutoCloseable {
             }
         } else if (message instanceof PgOutput.Truncate truncate) {
             live.onTruncate(truncate);
-        } else if (message instanceof PgOutput.Relation relation) {
-            tables.onDescribed(relation);
         } else if (message instanceof PgOutput.Type type) {
             formats.onDescribed(type);
         } else if (message instanceof PgOutput.Emitted emitted) {
@@ -128,15 +132,13 @@ final class Session implements AutoCloseable {
             output.onEarlierTransactionsEnded();
         }
         chunkFailed = copier.hasWindow() && result.chunk().isEmpty();
+        result.request().ifPresent(request -> noteOutcome(request.table(), result));
         copier.closeWindow(result.chunk());
         rounds.onChunkSent();
         copier.sweep(tables.captured());
         boolean redefined = false;
-        if (result.findings().isPresent()) {
-            Map<String, Table> before = tables.captured();
-            redefined = tables.apply(result.findings().get());
-            output.onPublished(publishedSince(before));
-            surveyed = System.nanoTime();
+        if (result.survey().isPresent()) {
+            redefined = tables.apply(result.survey().get(), result.markerXid());
         } else if (result.outdated()) {
             tables.wantSurvey();
         }
@@ -153,15 +155,15 @@ final class Session implements AutoCloseable {
         roundEnded = System.nanoTime();
     }
 
-    /** Returns the tables whose copy has just begun, and whose rows the sender may have left out before. */
-    private List<Table> publishedSince(Map<String, Table> before) {
-        return tables.captured().values().stream()
-                .filter(table -> {
-                    Table earlier = before.get(table.id());
-                    return (earlier == null || earlier.membership() != table.membership())
-                            && copier.isCopying(table.id());
-                })
-                .toList();
+    private void noteOutcome(Table table, Round.Result result) {
+        if (result.failure().isPresent()) {
+            copier.putOff(table.id());
+            tables.doubts()
+                    .onCopyFailed(
+                            table, "It cannot be copied: " + result.failure().get());
+        } else if (result.chunk().isPresent()) {
+            tables.doubts().onChunkRead(table);
+        }
     }
 
     private void checkpoint(PgOutput.Commit commit) throws InterruptedException {
@@ -176,6 +178,7 @@ final class Session implements AutoCloseable {
                 tables.suspended(),
                 copier.copies(),
                 copier.rereads(),
-                output.numbering()));
+                output.numbering(),
+                tables.doubts().doubts()));
     }
 }

@@ -27,6 +27,7 @@ final class SlotWatch implements AutoCloseable {
             LongConsumer heldBytes)
             throws SQLException {
         catalog.setPatience(PATIENCE);
+        Publisher publisher = Publisher.impatient(catalog, source);
         Callable<Void> watch = () -> {
             while (true) {
                 Slot slot = History.requireSlot(catalog, source, start);
@@ -34,6 +35,7 @@ final class SlotWatch implements AutoCloseable {
                 if (slot.readerPid() != serverPid) {
                     throw new SQLException("The server has ended the connection that read the slot.");
                 }
+                publisher.releaseBroken(); // No survey runs while the stream is far behind.
                 Thread.sleep(APART.toMillis());
             }
         };
