@@ -10,4 +10,4 @@
 
 **Cost.** Emptied files still pile up while an older file is retained, and a node can pass its limit by them. Finding a table's position in such a file reads 64 headers on average.
 
-**Tests.** `TableLifetimesTest.aLongFloodErasesNothingOfASmallTableWithManyPartitions`. `PlainTwinTest` now reads through short headers.
+**Tests.** `TableLifetimesTest.aLongFloodErasesNothingOfASmallTableWithManyPartitions`. `PlainTwinTest` now reads through short headers. Four tests of `UnevenTrimsTest` had used this bug to lose a young change; that change is now larger than the limit.

@@ -8,4 +8,4 @@
 
 **Cost.** A script that confirms the retention needs `--force`, as the manual already said.
 
-**Test.** `LostValuesTest.theRetentionIsNotConfirmedUnseenAfterALossThoughNoTableIsKnownToHaveItsOwn`.
+**Test.** `RaisedRetentionTest.whileInDoubtAChangeThatLeavesALimitOutCountsAsKeepingLess`, which had asserted the opposite.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TableSharesTest` counts no time, so see the note there.
+**Tests.** `ManyTablesTrimsTest`, which counts allocations and not time.

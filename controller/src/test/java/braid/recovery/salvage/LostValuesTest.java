@@ -78,17 +78,6 @@ class LostValuesTest {
     }
 
     @Test
-    void theRetentionIsNotConfirmedUnseenAfterALossThoughNoTableIsKnownToHaveItsOwn() {
-        Admin admin = others.admin();
-        cluster.await(admin.previewDropTable("customers").thenCompose(admin::dropTable));
-        cluster.runFor(2_000);
-        cluster.kill(0);
-        recoverFromNodeZero();
-
-        assertThat(cluster.await(admin.previewSettings(Duration.ofDays(1), null, null)).shortens()).isTrue();
-    }
-
-    @Test
     void aStoppedFolderGivesEachKeysValueOnceAndBeforeItsHistory() throws IOException {
         put("quiet", "old");
         put("busy", "old");

@@ -63,8 +63,11 @@ final class SalvageFilter {
     /** One shard's log, as one salvage has printed it. The stamps of its lines can be compared. */
     private record Log(int shard, long era, long keptThrough, int lastRecovery) {}
 
+    /** A Kafka record without a key. Its producer's retry has the same time. */
+    private record Keyless(int partition, long timestamp, int checksum) {}
+
     private record Line(
-            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key, boolean mayBeResent) {}
+            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key, @Nullable Keyless keyless, boolean mayBeResent) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -76,6 +79,9 @@ final class SalvageFilter {
     private final Map<FindRecovered, Recovered> recoveries = new HashMap<>();
     private final Map<Id, Integer> lineOfId = new HashMap<>();
     private final Map<Key, SalvagedKey> keys = new LinkedHashMap<>();
+
+    /** For each line without a key, the stamp of the table's last change that is just like it, and is no line. */
+    private final Map<Keyless, Long> lastLookalike = new HashMap<>();
 
     private final List<Line> lines = new ArrayList<>();
 
@@ -141,7 +147,13 @@ final class SalvageFilter {
         SalvagedKey key = change.hasKey()
                 ? keys.computeIfAbsent(new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey())
                 : null;
-        lines.add(new Line(log, salvaged.stamp(), fate, key, salvaged.mayBeResent()));
+        Keyless keyless = change.hasKey()
+                ? null
+                : new Keyless(partition, change.timestamp(), checksum(change.key(), change.value()));
+        if (keyless != null) {
+            lastLookalike.put(keyless, Stamps.NONE);
+        }
+        lines.add(new Line(log, salvaged.stamp(), fate, key, keyless, salvaged.mayBeResent()));
     }
 
     /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
@@ -183,7 +195,7 @@ final class SalvageFilter {
                 "--doubtful",
                 hasExpired
                         ? "Retention has removed changes of the table, and it is not known whether the table has had the lines of %s, or newer changes."
-                        : "The table has changes from before the recovery, or from another salvage, that may be older or newer than the lines of %s.");
+                        : "The table has changes from before the recovery, or from another salvage, that may be older or newer than the lines of %s, or their retries.");
         requireChoice(
                 Obstacle.RESENT,
                 doubtful,
@@ -295,6 +307,9 @@ final class SalvageFilter {
         } else if (key != null) {
             key.onOtherChange(
                     change.stamp(), originsIn(change.headers()).findFirst().orElse(null));
+        } else if (line == null && !change.hasKey() && change.timestamp() != null) {
+            lastLookalike.replace(
+                    new Keyless(change.partition(), change.timestamp().toEpochMilli(), checksum), change.stamp());
         }
     }
 
@@ -323,7 +338,9 @@ final class SalvageFilter {
         SalvagedKey key = line.key();
         Obstacle inTable = key != null
                 ? key.obstacleTo(number, boundsOf(line), hasGap)
-                : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
+                : hasGap || lastLookalike.getOrDefault(line.keyless(), Stamps.NONE) > boundsOf(line).keptThrough()
+                        ? Obstacle.DOUBTFUL
+                        : Obstacle.NONE;
         return inTable == Obstacle.NONE && line.mayBeResent() ? Obstacle.RESENT : inTable;
     }
 

@@ -137,6 +137,18 @@ class TrimmedSalvageTest {
         }
     }
 
+    @Test
+    void aRecordWithoutAKeyThatItsProducerHasRetriedIsNotSavedAgainUnasked() throws Exception {
+        writeToBoth("stock", "new");
+        String record = "{\"key\": null, \"value\": \"paid\", \"partition\": 0, \"timestamp\": 1700000000000";
+        shell.run("put", "orders", "--file", Files.writeString(folder.resolve("retry.jsonl"), record + "}"))
+                .succeeded();
+        lines.add(record + ", \"salvaged\": \"%s\"}"
+                .formatted(new Salvaged(0, 7, lastStamp + 1, 0, 9, Stamps.NONE, 0, 0, 1)));
+
+        shell.run("put", "orders", "--file", file()).failedWith(ErrorCode.CONFLICT, "without a key", "--doubtful");
+    }
+
     private boolean hasExpired(long stamp) {
         try (BraidClient client = BraidClient.connect(cluster.servers());
                 Reader reader = client.reader(ReadOptions.feed("orders").from(Start.afterStamp(stamp - 1)))) {

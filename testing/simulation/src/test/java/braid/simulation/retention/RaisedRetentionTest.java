@@ -131,7 +131,9 @@ class RaisedRetentionTest extends Story {
 
         assertThat(other.shortens()).isTrue();
         assertThat(other.changesTooOld()).isEqualTo(200);
-        assertThat(preview(SHORT, null, null).shortens()).isFalse();
+        assertThat(preview(SHORT, null, null).shortens())
+                .as("a table may have had a longer one of its own")
+                .isTrue();
         world.await(cluster.operator.admin().changeSettings(other));
         await(() -> leaderOf(3).counter("history_stored_bytes") == 0);
     }

@@ -133,7 +133,7 @@ class UnevenTrimsTest extends Story {
         for (String table : List.of("billing", "later")) {
             world.await(cluster.operator.admin().createTable(table, 20, "", 2));
         }
-        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), "young"))
+        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()))
                 .stamp());
         world.await(cluster.operator.writer().put("billing", keyIn(0), "in the quiet shard"));
         assertThat(trimmedThrough(ReadOptions.feed("billing"))).isEmpty();
@@ -177,7 +177,7 @@ class UnevenTrimsTest extends Story {
                 20,
                 1);
         world.await(cluster.operator.admin().createTable("billing", 20, "", 2));
-        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), "young"))
+        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()))
                 .stamp());
         world.await(cluster.operator.groups().checkpoints("team", "billing", Start.latest()));
         while (trimmedThroughIn(1) == 0) {
@@ -235,7 +235,7 @@ class UnevenTrimsTest extends Story {
         start(new Plan(3, 2, new Policy(Duration.ofMinutes(10), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         int partition = streams - 1;
         world.await(cluster.operator.admin().createTable("billing", 20, "", streams));
-        world.await(cluster.operator.writer().put("billing", keyIn(1), "young"));
+        world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()));
         Feed table = world.await(cluster.operator.call(new Describe("billing"))).feed();
         while (trimmedThroughIn(1) == 0) {
             flood();
@@ -312,7 +312,7 @@ class UnevenTrimsTest extends Story {
     private FindOffset loseAYoungChangeToTheLimit() {
         start(new Plan(3, 2, new Policy(Duration.ofMinutes(10), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         world.await(cluster.operator.admin().createTable("billing", 20, "", 2));
-        world.await(cluster.operator.writer().put("billing", keyIn(1), "young"));
+        world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()));
         while (trimmedThroughIn(1) == 0) {
             flood();
         }
@@ -482,6 +482,11 @@ class UnevenTrimsTest extends Story {
 
     private long trimmedThroughIn(int shard) {
         return SimCluster.shardOn(leaderOf(shard), shard).logs().history().trimmedThrough();
+    }
+
+    /** No flood takes anything from a table that is within its share. */
+    private String moreThanTheLimit() {
+        return world.noise(80_000);
     }
 
     private void flood() {

@@ -1,0 +1,81 @@
+package braid.simulation.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Admin;
+import braid.config.NodeConfig.Policy;
+import braid.simulation.SimCluster;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.Story;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Choosing trims costs no more than a pass over the tables. The simulation has one thread, whose allocations stand for its work. */
+class ManyTablesTrimsTest extends Story {
+    private static final int TABLES = 600;
+
+    private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    @Test
+    void aSizeLimitCostsLittleMoreThanTheWritesThatReachIt() {
+        start(new Plan(3, 4, Policy.DEFAULT, tuning(16_384, 8, 1_024, 64 << 10)), 20, 1);
+        Admin admin = cluster.operator.admin();
+        createTables(admin);
+        long unlimited = allocatedBy(() -> writeFor(10, TABLES));
+        long stored = node(0).node().shards().storage().bytesStored();
+        world.await(admin.previewSettings(null, stored, null).thenCompose(admin::changeSettings));
+        writeFor(10, TABLES);
+
+        long limited = allocatedBy(() -> writeFor(10, TABLES));
+
+        System.out.println("XXX " + unlimited + " " + limited);
+        assertThat(node(0).node().shards().storage().bytesStored()).isLessThan(stored * 3 / 2);
+        assertThat(limited).isLessThan(10 * unlimited);
+    }
+
+    @Test
+    void trimsThatWaitForFlushesCostNoMoreAsTheyPileUp() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(4)), SMALL), 20, 1);
+        createTables(cluster.operator.admin().keepingLatest());
+        network.intercept((from, to, envelope, wire) -> {
+            if (!envelope.message().getClass().getSimpleName().equals("CopyValueFile")) {
+                wire.accept(envelope, 0);
+            }
+        });
+        writeFor(10, 1);
+        long early = allocatedBy(() -> writeFor(10, 1));
+        writeFor(40, 1);
+
+        long late = allocatedBy(() -> writeFor(10, 1));
+
+        System.out.println("XXX " + early + " " + late);
+        assertThat(SimCluster.shardOn(node(0), 0).logs().history().trimmedThrough()).isZero();
+        assertThat(late).isLessThan(early * 3 / 2);
+        network.intercept(null);
+    }
+
+    private void createTables(Admin admin) {
+        IntStream.range(0, TABLES).forEach(table -> world.await(admin.createTable("table" + table, 8, "", 1)));
+    }
+
+    private void writeFor(int seconds, int tables) {
+        for (int i = 0; i < seconds; i++) {
+            world.await(CompletableFuture.allOf(IntStream.range(0, tables)
+                    .mapToObj(table -> cluster.operator
+                            .writer()
+                            .put("table" + table, "key" + world.random().nextInt(), world.noise(300)))
+                    .toArray(CompletableFuture[]::new)));
+            pass(1);
+        }
+    }
+
+    private long allocatedBy(Runnable work) {
+        long before = threads.getCurrentThreadAllocatedBytes();
+        work.run();
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+}
