@@ -2,6 +2,7 @@ package braid.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BiPredicate;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
@@ -72,6 +73,7 @@ public final class Replicas {
     private List<HostedReplica> all = List.of();
 
     private SupersededListener superseded = (shard, node, term) -> {};
+    private BiPredicate<Integer, Long> mayJoinEra = (shard, term) -> true;
     private Supplier<CompletableFuture<?>> askAround = () -> CompletableFuture.completedFuture(null);
     private IntFunction<CompletableFuture<?>> confirm = shard -> CompletableFuture.completedFuture(null);
     private BooleanSupplier expectsOneMoment = () -> false;
@@ -301,6 +303,11 @@ public final class Replicas {
 
     public void onSuperseded(SupersededListener listener) {
         superseded = listener;
+    }
+
+    /** Sets whether a shard's replica may follow a recovery with a term that has kept its whole log. If not, it counts as superseded. */
+    public void guardEras(BiPredicate<Integer, Long> mayJoin) {
+        mayJoinEra = mayJoin;
     }
 
     public List<ReplicaStatus> statuses() {
@@ -617,7 +624,9 @@ public final class Replicas {
                 onDetour(node, raftMessage, detour, replica);
             } else if (replica == null) {
                 absences.receive(node, raftMessage);
-            } else if (replica.raft().isSupersededBy(raftMessage)) {
+            } else if (replica.raft().isSupersededBy(raftMessage)
+                    || (Eras.of(raftMessage.term()) > Eras.of(replica.raft().term())
+                            && !mayJoinEra.test(raftMessage.shard(), raftMessage.term()))) {
                 if (replica.raft().log().lastIndex() == 0) {
                     startAnew(raftMessage.shard(), raftMessage.term(), replica.members());
                 } else {

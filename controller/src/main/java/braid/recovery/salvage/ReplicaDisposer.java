@@ -3,6 +3,8 @@ package braid.recovery.salvage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.compaction.StoredValues;
+import braid.shard.Shard;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
@@ -86,6 +88,7 @@ public final class ReplicaDisposer {
         comparer.serve(context.dispatcher());
         lostFiles.start();
         replicas.onSuperseded(this::onLaterEra);
+        replicas.guardEras(this::mayJoinUncompared);
         catalog.onChange(this::setAside);
         context.loop().every(TICK_MICROS, this::look);
         setAside();
@@ -120,6 +123,18 @@ public final class ReplicaDisposer {
             setAside();
             spreader.compareWith(node);
         }
+    }
+
+    /**
+     * A recovery may have kept a replica's whole log, but not the latest values that it names. Only a node that took part is sure to
+     * have been asked for those.
+     */
+    private boolean mayJoinUncompared(int shard, long term) {
+        Shard own = shards.get(shard);
+        return own == null
+                || !StoredValues.areListedIn(own)
+                || (catalog.replicasOf(shard).contains(context.self())
+                        && (isBeingTakenOver(shard) || Eras.of(presentTerm(shard)) == Eras.of(term)));
     }
 
     private void setAside() {

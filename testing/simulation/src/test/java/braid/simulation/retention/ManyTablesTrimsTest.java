@@ -32,9 +32,8 @@ class ManyTablesTrimsTest extends Story {
 
         long limited = allocatedBy(() -> writeFor(10, TABLES));
 
-        System.out.println("XXX " + unlimited + " " + limited);
         assertThat(node(0).node().shards().storage().bytesStored()).isLessThan(stored * 3 / 2);
-        assertThat(limited).isLessThan(10 * unlimited);
+        assertThat(limited).isLessThan(4 * unlimited);
     }
 
     @Test
@@ -52,7 +51,6 @@ class ManyTablesTrimsTest extends Story {
 
         long late = allocatedBy(() -> writeFor(10, 1));
 
-        System.out.println("XXX " + early + " " + late);
         assertThat(SimCluster.shardOn(node(0), 0).logs().history().trimmedThrough()).isZero();
         assertThat(late).isLessThan(early * 3 / 2);
         network.intercept(null);
