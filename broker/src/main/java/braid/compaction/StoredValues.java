@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.model.Stamps;
 import braid.compaction.CompactionProtocol.NotedListing;
 import braid.compaction.TableValues.Listing;
 import braid.host.Disk;
@@ -10,6 +9,7 @@ import braid.latest.ValueFile;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Piece;
+import braid.model.Stamps;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.wire.Records;

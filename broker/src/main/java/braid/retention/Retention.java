@@ -139,7 +139,8 @@ public final class Retention {
                 || all.stream().anyMatch(shard -> shard.logs().history().sizes().hasTableTrims())
                 || rules.keepAnyValues();
         long forFiles = Math.min(2 * largest, shards.storage().bytesStored());
-        shards.diskSpace().reserve(isNeeded ? forFiles + 2L * context.config().tuning().windowBytes() : 0);
+        shards.diskSpace()
+                .reserve(isNeeded ? forFiles + 2L * context.config().tuning().windowBytes() : 0);
     }
 
     private void tellLeaders(List<Shard> all, TrimWishes wishes, RetentionRules rules) {

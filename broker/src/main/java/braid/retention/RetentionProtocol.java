@@ -1,6 +1,5 @@
 package braid.retention;
 
-import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
@@ -12,6 +11,7 @@ import braid.peer.ToShard;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.Arrays;

@@ -1,7 +1,5 @@
 package braid.retention;
 
-import java.util.PriorityQueue;
-import java.util.NavigableMap;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.history.StoredFile;
@@ -13,6 +11,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,8 +39,7 @@ final class TableShares {
 
         Usage(int table) {
             this.table = table;
-            Arrays.setAll(
-                    bytes, shard -> bytesByShard.get(shard).getOrDefault(table, 0L));
+            Arrays.setAll(bytes, shard -> bytesByShard.get(shard).getOrDefault(table, 0L));
             total = Arrays.stream(bytes).sum();
         }
 
@@ -76,7 +75,8 @@ final class TableShares {
     /** Takes histories whose sizes have been measured. */
     TableShares(List<History> shards) {
         this.shards = shards;
-        this.bytesByShard = shards.stream().map(shard -> shard.sizes().bytesByTable()).toList();
+        this.bytesByShard =
+                shards.stream().map(shard -> shard.sizes().bytesByTable()).toList();
         this.totalBytes =
                 shards.stream().mapToLong(shard -> shard.sizes().keptBytes()).sum();
     }
@@ -84,9 +84,7 @@ final class TableShares {
     /** Takes the tables with ids in a range into account. While the node is within its size, most never are. */
     private void consider(int first, int last) {
         for (NavigableMap<Integer, Long> shard : bytesByShard) {
-            shard.subMap(first, true, last, true)
-                    .keySet()
-                    .forEach(table -> byTable.computeIfAbsent(table, Usage::new));
+            shard.subMap(first, true, last, true).keySet().forEach(table -> byTable.computeIfAbsent(table, Usage::new));
         }
     }
 

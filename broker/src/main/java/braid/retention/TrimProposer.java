@@ -1,6 +1,5 @@
 package braid.retention;
 
-import java.util.List;
 import braid.catalog.RetentionRules;
 import braid.compaction.FlushedStamps;
 import braid.history.History;
@@ -23,6 +22,7 @@ import braid.shard.subscription.TrimNotes;
 import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -180,7 +180,8 @@ final class TrimProposer {
         Manifest manifest = shard.logs().history().latest();
         agreed = agreed.after(
                 median(shard, rules, Wish::oldThrough), median(shard, rules, Wish::lapsedThrough), shard, rules);
-        TableStamps through = inEndedFiles(shard, agreed.old().max(isCurrent ? wish.excessThrough() : TableStamps.NONE));
+        TableStamps through =
+                inEndedFiles(shard, agreed.old().max(isCurrent ? wish.excessThrough() : TableStamps.NONE));
         PendingTrim due = nextDue(shard, through);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
             TableStamps pending = due.through.max(through);
@@ -193,7 +194,8 @@ final class TrimProposer {
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
-                && ((isCurrent && wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
+                && ((isCurrent && wish.endFile() && wish.openStart() == manifest.openStart())
+                        || isOpenFileOld(shard, manifest))) {
             sealing = true;
             submit(shard, new Command.Seal(true), () -> sealing = false);
         }
@@ -220,7 +222,8 @@ final class TrimProposer {
         pendingTrims.removeIf(pending -> trims.covers(pending.through));
         TableStamps through =
                 inEndedFiles(shard, wished.beyond(trims)).max(lastPendingTrim()).beyond(trims);
-        if (pendingTrims.size() < MOST_PENDING_TRIMS && !trims.max(lastPendingTrim()).covers(through)) {
+        if (pendingTrims.size() < MOST_PENDING_TRIMS
+                && !trims.max(lastPendingTrim()).covers(through)) {
             pendingTrims.add(new PendingTrim(through, lapsedThrough(shard), promisedUntilMicros));
         }
     }
@@ -301,7 +304,8 @@ final class TrimProposer {
                 .toList();
         long[] medians = new long[retentions.length];
         Arrays.setAll(medians, retention -> {
-            long[] votes = byVoter.stream().mapToLong(each -> each[retention]).sorted().toArray();
+            long[] votes =
+                    byVoter.stream().mapToLong(each -> each[retention]).sorted().toArray();
             return Math.min(ended, votes[(votes.length - 1) / 2]);
         });
         return medians;

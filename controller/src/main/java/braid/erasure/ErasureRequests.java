@@ -1,8 +1,5 @@
 package braid.erasure;
 
-import java.util.stream.Stream;
-import braid.protocol.ErasureProtocol.Erasures;
-import braid.protocol.ErasureProtocol.ListErasures;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.erasure.CleanupProtocol.NoteErasure;
@@ -24,6 +21,8 @@ import braid.protocol.ErasureProtocol.Erase;
 import braid.protocol.ErasureProtocol.ErasurePlan;
 import braid.protocol.ErasureProtocol.ErasureState;
 import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.Erasures;
+import braid.protocol.ErasureProtocol.ListErasures;
 import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.ErasureProtocol.ShardEnd;
@@ -34,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,14 +2,12 @@ package braid.model;
 
 import braid.wire.MalformedException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongBinaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +113,8 @@ public record TableStamps(long all, int[] tables, long[] stamps) {
         int[] kept = Arrays.stream(tables).filter(wanted).toArray();
         return kept.length == tables.length
                 ? this
-                : new TableStamps(all, kept, Arrays.stream(kept).mapToLong(this::of).toArray());
+                : new TableStamps(
+                        all, kept, Arrays.stream(kept).mapToLong(this::of).toArray());
     }
 
     /** Divides partitions by the stamps of their tables. There is always a part, if only an empty one. */

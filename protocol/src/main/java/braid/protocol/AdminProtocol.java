@@ -1,6 +1,5 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
@@ -10,6 +9,7 @@ import braid.model.KafkaFormat;
 import braid.model.Partitioner;
 import braid.model.TopicPolicy;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.time.Instant;
@@ -327,7 +327,19 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             @Since(9) boolean lacksFiles) {
         public Recovered lackingFiles() {
             return new Recovered(
-                    shard, survivor, stamp, missing, streams, lastTerm, lastStamp, voters, other, recoveries, silent, millis, true);
+                    shard,
+                    survivor,
+                    stamp,
+                    missing,
+                    streams,
+                    lastTerm,
+                    lastStamp,
+                    voters,
+                    other,
+                    recoveries,
+                    silent,
+                    millis,
+                    true);
         }
 
         /** Returns when the stamp was given. */

@@ -1,10 +1,10 @@
 package braid.protocol;
 
-import braid.model.ErasedKey;
-import braid.wire.Since;
 import braid.link.Request;
+import braid.model.ErasedKey;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;

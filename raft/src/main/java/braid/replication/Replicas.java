@@ -2,7 +2,6 @@ package braid.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BiPredicate;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;

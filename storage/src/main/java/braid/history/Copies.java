@@ -85,7 +85,7 @@ public final class Copies {
                 shard,
                 shape.outline.start(),
                 file -> file.window(shape.offsets[part - 1], shape.outline.stampAfter(part - 1))
-                                .readForCopy(file));
+                        .readForCopy(file));
     }
 
     /**
@@ -164,7 +164,8 @@ public final class Copies {
         long start = startBefore(view, stamp);
         Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> view.summary(start, file));
         view.checkChain(summary, stamp);
-        return new Shape(view, new Outline(start, summary.ends(), view.openWindows(start) < 0, false), summary.offsets());
+        return new Shape(
+                view, new Outline(start, summary.ends(), view.openWindows(start) < 0, false), summary.offsets());
     }
 
     /** An ended file is whole without its summary if its windows reach the next file. */

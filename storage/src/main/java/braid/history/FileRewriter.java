@@ -63,7 +63,7 @@ public final class FileRewriter {
         TableStamps trims = history.checkpointedTrims();
         long goingWhole = history.sizes().extend(TableStamps.NONE).all();
         history.sizes().withSpareBytes().stream()
-                .filter(each -> each.file.end() > goingWhole 
+                .filter(each -> each.file.end() > goingWhole
                         && !history.isDamaged(each.file)
                         && ((mayShorten && each.hasLongHeader && each.file.end() < history.checkpointedThrough())
                                 || isDue(each, trims, isDropped)))
@@ -77,7 +77,8 @@ public final class FileRewriter {
                                     due.file,
                                     PartitionSet.ofTables(trims.only(table -> trims.of(table) >= due.file.end())
                                             .tables()),
-                                    ErasedKeys.NONE, mayShorten),
+                                    ErasedKeys.NONE,
+                                    mayShorten),
                             replaced -> {
                                 busy = false;
                                 if (replaced) {
@@ -111,8 +112,9 @@ public final class FileRewriter {
         return history.guarded(view -> isRetained(file)
                         ? archive.rewriter().submit(() -> holds(file, erased))
                         : CompletableFuture.completedFuture(true))
-                .thenCompose(holds ->
-                        holds ? rewrite(file, PartitionSet.NONE, erased, false) : CompletableFuture.completedFuture(true))
+                .thenCompose(holds -> holds
+                        ? rewrite(file, PartitionSet.NONE, erased, false)
+                        : CompletableFuture.completedFuture(true))
                 .whenComplete((isErased, error) -> busy = false);
     }
 
@@ -147,7 +149,8 @@ public final class FileRewriter {
     }
 
     /** Returns whether the file was replaced. */
-    private CompletableFuture<Boolean> rewrite(StoredFile file, PartitionSet leaving, ErasedKeys erased, boolean mayShorten) {
+    private CompletableFuture<Boolean> rewrite(
+            StoredFile file, PartitionSet leaving, ErasedKeys erased, boolean mayShorten) {
         return history.guarded(view -> !isRetained(file)
                 ? CompletableFuture.completedFuture(false)
                 : archive.rewriter()
@@ -195,7 +198,8 @@ public final class FileRewriter {
     }
 
     /** Writes and syncs the new file, and returns its summary, or nothing if there is no room. Runs on a worker. */
-    private Optional<Summary> draft(StoredFile file, PartitionSet leaving, ErasedKeys erased, boolean mayShorten) throws IOException {
+    private Optional<Summary> draft(StoredFile file, PartitionSet leaving, ErasedKeys erased, boolean mayShorten)
+            throws IOException {
         Disk disk = archive.disk();
         deleteDraft();
         try (Disk.File draft = disk.create(draftName)) {

@@ -1,6 +1,5 @@
 package braid.history;
 
-import braid.wire.Since;
 import braid.host.Disk;
 import braid.journal.KeptSegments;
 import braid.model.PartitionIds;
@@ -12,6 +11,7 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import braid.wire.Records;
+import braid.wire.Since;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,7 +60,12 @@ final class HistoryFile implements Closeable {
      * @param removedBounds those of the tables whose end positions a rewrite has left out
      * @param restAt in one of the {@link ShortHeaders}, the start of the next file
      */
-    record Header(int shard, long start, Bytes endPositions, long[] removedBounds, @Since(9) long restAt) {
+    record Header(
+            int shard,
+            long start,
+            Bytes endPositions,
+            long[] removedBounds,
+            @Since(9) long restAt) {
         Header(int shard, long start, Bytes endPositions) {
             this(shard, start, endPositions, new long[0], Stamps.NONE);
         }

@@ -1,10 +1,10 @@
 package braid.history;
 
-import java.util.function.LongConsumer;
 import braid.host.Disk;
 import braid.model.TableStamps;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * A shard's durable history at one moment. A read checks for expiry and finds its files in the same history view, so a
@@ -59,7 +59,8 @@ record HistoryView(int shard, long edition, long[] starts, TableStamps trims, Ma
         return ShortHeaders.fullAt(
                 start,
                 each -> openWindows(each) == 0
-                        ? new HistoryFile.Header(shard, each, manifest.endPositions().encode())
+                        ? new HistoryFile.Header(
+                                shard, each, manifest.endPositions().encode())
                         : HistoryFile.use(disk, shard, each, onRead, HistoryFile::header));
     }
 

@@ -40,7 +40,8 @@ public final class TableSizes {
 
         Measured(StoredFile file, Summary summary, boolean hasLongHeader) {
             double scale = summary.removed().isEmpty()
-                    ? (double) file.bytes() / Math.max(1, Arrays.stream(summary.tableBytes()).sum())
+                    ? (double) file.bytes()
+                            / Math.max(1, Arrays.stream(summary.tableBytes()).sum())
                     : 1;
             this.hasLongHeader = hasLongHeader;
             this.file = file;
@@ -222,7 +223,8 @@ public final class TableSizes {
             Summary summary = stored.listsTables()
                     ? stored
                     : file.contents(stored.ends().length).summary();
-            boolean hasLongHeader = ShortHeaders.isWorthwhile(stored, PartitionSet.NONE) && !file.header().isShort();
+            boolean hasLongHeader = ShortHeaders.isWorthwhile(stored, PartitionSet.NONE)
+                    && !file.header().isShort();
             return new Found(new Measured(file.describe(), summary, hasLongHeader), summary.removed());
         });
     }

@@ -80,7 +80,8 @@ public final class SettingsEditor {
             // A cluster whose trims are paused keeps everything. Only the limits that the operator gives are vouched
             // for, and no table's own is among them. After a loss, a table may have had one that nothing shows.
             RetentionRules rules = catalog.rules();
-            boolean givesLimits = !isInDoubt() && (rules == null || rules.areUniform())
+            boolean givesLimits = !isInDoubt()
+                    && (rules == null || rules.areUniform())
                     && asked.retentionMillis() != null
                     && (asked.retentionBytes() != null || !after.limitsSize());
             ClusterSettings before = mayBePaused() && !givesLimits ? null : catalog.settings();

@@ -90,7 +90,9 @@ final class RecoveryPlanner {
 
     /** Returns whether a plan may lose more than its log shows, since its survivor is still copying or mending files. */
     boolean lacksFiles(Recovered step) {
-        return step.shard() != Catalog.SHARD && step.lastTerm() > 0 && census.lacksHistory(step.survivor(), step.shard());
+        return step.shard() != Catalog.SHARD
+                && step.lastTerm() > 0
+                && census.lacksHistory(step.survivor(), step.shard());
     }
 
     /** Of equal logs, one that has all its files is the better. */

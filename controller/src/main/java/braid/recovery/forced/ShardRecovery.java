@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
-import org.jspecify.annotations.Nullable;
-import braid.link.LinkProtocol.Hello;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
@@ -17,6 +15,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.link.LinkProtocol.Hello;
 import braid.metadata.CatalogSync;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Report;
@@ -47,6 +46,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
@@ -86,7 +86,8 @@ public final class ShardRecovery {
         context.dispatcher()
                 .serve(
                         PlanRecovery.class,
-                        (link, asked) -> patiently(() -> survey().thenApply(census -> plan(asked, census, link.remote()))));
+                        (link, asked) ->
+                                patiently(() -> survey().thenApply(census -> plan(asked, census, link.remote()))));
         context.dispatcher()
                 .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
         context.dispatcher()

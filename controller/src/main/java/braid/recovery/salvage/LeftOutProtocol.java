@@ -1,13 +1,13 @@
 package braid.recovery.salvage;
 
-import org.jspecify.annotations.Nullable;
-import braid.wire.Since;
-import braid.model.TableStamps;
 import braid.link.Request;
+import braid.model.TableStamps;
 import braid.shard.loss.TermIds;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import org.jspecify.annotations.Nullable;
 
 /** What a node says when a forced recovery has left out its replicas. Tags 400 to 409. */
 public final class LeftOutProtocol implements Vocabulary.Protocol {

@@ -1,13 +1,13 @@
 package braid.recovery.salvage;
 
-import braid.model.TableStamps;
-import braid.model.Stamps;
-import braid.compaction.ValueLosses;
-import braid.catalog.Catalog;
 import braid.catalog.AdoptedVersion;
+import braid.catalog.Catalog;
+import braid.compaction.ValueLosses;
 import braid.link.Dispatcher;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.peer.Peers;
 import braid.raft.Eras;
 import braid.recovery.Succession;
@@ -32,7 +32,8 @@ record LogComparer(Shards shards, Peers peers, Catalog catalog) {
      * @param filesAreSpare whether the cluster can do without the replica's files of what both logs have
      * @param lostValues up to where the cluster may lack each table's latest values, whatever its log has
      */
-    record Comparison(ReplicaStatus replica, long term, long keptThrough, boolean filesAreSpare, TableStamps lostValues) {
+    record Comparison(
+            ReplicaStatus replica, long term, long keptThrough, boolean filesAreSpare, TableStamps lostValues) {
         /** The cluster lacks no change. */
         static final long ALL = Long.MAX_VALUE;
 
@@ -93,8 +94,12 @@ record LogComparer(Shards shards, Peers peers, Catalog catalog) {
                                     holder,
                                     new OfferFiles(
                                             leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
-                            .handle((done, refusal) ->
-                                    new Comparison(leftOut, succession.term(), keptThrough, refusal == null, TableStamps.stored(Stamps.NONE, present.lostValues())));
+                            .handle((done, refusal) -> new Comparison(
+                                    leftOut,
+                                    succession.term(),
+                                    keptThrough,
+                                    refusal == null,
+                                    TableStamps.stored(Stamps.NONE, present.lostValues())));
                 });
     }
 

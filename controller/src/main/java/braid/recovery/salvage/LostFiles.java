@@ -3,8 +3,6 @@ package braid.recovery.salvage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Arrays;
-import braid.model.TableStamps;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -15,6 +13,7 @@ import braid.link.Futures;
 import braid.metadata.ControlProtocol.Losses;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.TableStamps;
 import braid.model.Words;
 import braid.recovery.salvage.LogComparer.Comparison;
 import braid.replication.ReplicaStatus;
@@ -26,6 +25,7 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +52,10 @@ public final class LostFiles {
 
     /** One replica's part in an attempt. It has no file's name if it only helps to name tables. */
     private record Job(
-            StoredLog log, long keptThrough, TableStamps lostValues, @Nullable String name) {}
+            StoredLog log,
+            long keptThrough,
+            TableStamps lostValues,
+            @Nullable String name) {}
 
     private final Host host;
     private final Shards shards;
@@ -167,7 +170,10 @@ public final class LostFiles {
         int[] lacking = comparison.lostValues().tables();
         return comparison.findsNoLoss()
                 ? null
-                : name(log.shard(), log, comparison.keptThrough() + (lacking.length == 0 ? "" : Arrays.toString(lacking)));
+                : name(
+                        log.shard(),
+                        log,
+                        comparison.keptThrough() + (lacking.length == 0 ? "" : Arrays.toString(lacking)));
     }
 
     private static String name(Object shard, ReplicaStatus log, Object lacking) {

@@ -1,7 +1,5 @@
 package braid.recovery.salvage;
 
-import java.util.HashMap;
-import braid.model.TableStamps;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Fact;
@@ -10,11 +8,13 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.raft.LogPosition;
 import braid.replication.StoredLog;
 import braid.shard.loss.StoredShard;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -26,7 +26,9 @@ import java.util.stream.Collectors;
  *
  * @param logsKeptThrough by table, how far the cluster has its log, if it has lost latest values up to there all the same
  */
-public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Contents contents, Map<Integer, Long> logsKeptThrough) implements LostChanges {
+public record ReplicaChanges(
+        StoredShard replica, ShardHoldings holdings, Contents contents, Map<Integer, Long> logsKeptThrough)
+        implements LostChanges {
     /** No log has a term with this id, so a put does not take such a change for one that the table has had. */
     private static final int NO_TERM = 0;
 
@@ -95,7 +97,8 @@ public record ReplicaChanges(StoredShard replica, ShardHoldings holdings, Conten
     }
 
     static ReplicaChanges ofCatalog(StoredShard replica, TableNames names, List<String> records) throws IOException {
-        return new ReplicaChanges(replica, new ShardHoldings(replica), contentsOf(replica, names, List.of(), records), Map.of());
+        return new ReplicaChanges(
+                replica, new ShardHoldings(replica), contentsOf(replica, names, List.of(), records), Map.of());
     }
 
     private static Contents contentsOf(

@@ -1,10 +1,10 @@
 package braid.recovery.salvage;
 
-import braid.model.TableStamps;
-import braid.model.Stamps;
 import braid.compaction.StoredValues;
 import braid.model.ErasedKeys;
 import braid.model.Piece;
+import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.recovery.salvage.LostChanges.TablePart;
 import braid.shard.ErasedKeyNotes;
 import braid.shard.Shard;

@@ -2,7 +2,6 @@ package braid.recovery.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.protocol.AdminProtocol.Recovered;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -11,6 +10,7 @@ import braid.control.TestCluster;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.TableRetention;
+import braid.protocol.AdminProtocol.Recovered;
 import braid.recovery.ReturningNodes;
 import braid.recovery.salvage.LostChanges.Change;
 import braid.shard.Shard;
@@ -53,7 +53,8 @@ class LostValuesTest {
     void valuesThatTheSurvivorWasStillCopyingAreNamedInThePreviewAndSaved() {
         cluster.runFor(1_000);
         cluster.world.network().intercept((from, to, envelope, forward) -> {
-            if (!(from.equals("db0") && envelope.message().getClass().getSimpleName().equals("GetValuePages"))) {
+            if (!(from.equals("db0")
+                    && envelope.message().getClass().getSimpleName().equals("GetValuePages"))) {
                 forward.accept(envelope, 0);
             }
         });
@@ -74,7 +75,8 @@ class LostValuesTest {
         cluster.start(2);
         cluster.runFor(20_000);
 
-        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("customers")).containsExactlyInAnyOrderElementsOf(keys);
+        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("customers"))
+                .containsExactlyInAnyOrderElementsOf(keys);
     }
 
     @Test

@@ -1,8 +1,8 @@
 package braid.json;
 
-import braid.model.Limits;
 import braid.model.ChangeFormat;
 import braid.model.Header;
+import braid.model.Limits;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.List;

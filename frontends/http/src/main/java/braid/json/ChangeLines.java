@@ -137,7 +137,8 @@ public final class ChangeLines {
     }
 
     private boolean isLongSalvage() {
-        return line.size() <= 8 * Limits.NAMED_VALUE_BYTES && line.view().startsWith(Bytes.utf8(Salvaged.START_OF_LINE));
+        return line.size() <= 8 * Limits.NAMED_VALUE_BYTES
+                && line.view().startsWith(Bytes.utf8(Salvaged.START_OF_LINE));
     }
 
     private boolean fill() throws IOException {

@@ -75,7 +75,8 @@ public final class ChangeParser {
      * @param table the only table that the change may name, or null if it may name any
      */
     public static ChangeInput parse(String text, @Nullable String table) {
-        try (JsonParser parser = (text.startsWith(Salvaged.START_OF_LINE) ? FACTORY_OF_SALVAGES : FACTORY).createParser(text)) {
+        try (JsonParser parser =
+                (text.startsWith(Salvaged.START_OF_LINE) ? FACTORY_OF_SALVAGES : FACTORY).createParser(text)) {
             return new ChangeParser(text, parser, table).read();
         } catch (JsonProcessingException e) {
             throw Json.refusalOf(e, "Write one object a line, like " + EXAMPLE + ".");
@@ -133,7 +134,10 @@ public final class ChangeParser {
     private ChangeInput toChange() {
         return timestamp == null
                 ? new ChangeInput(
-                        requireNonNull(key), value, headers, salvaged == null ? Limits.VALUE_BYTES : Limits.NAMED_VALUE_BYTES)
+                        requireNonNull(key),
+                        value,
+                        headers,
+                        salvaged == null ? Limits.VALUE_BYTES : Limits.NAMED_VALUE_BYTES)
                 : ChangeInput.ofRecord(key, partition, value, headers, timestamp);
     }
 

@@ -1,11 +1,11 @@
 package braid.cli;
 
-import braid.wire.Bytes;
 import braid.client.BraidClient;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.Words;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -86,7 +86,8 @@ final class Loader {
                 boolean isOutsize = change.isOutsize();
                 int weight = isOutsize ? WINDOW_BYTES : Math.min(WINDOW_BYTES, change.bytes() + OVERHEAD_BYTES);
                 window.acquire(weight);
-                CompletableFuture<?> result = isOutsize ? writeOutsize(change) : client.writer().write(table, change.decode());
+                CompletableFuture<?> result =
+                        isOutsize ? writeOutsize(change) : client.writer().write(table, change.decode());
                 inFlight.add(Optional.of(new Write(result, weight)));
             }
         } finally {

@@ -46,11 +46,15 @@ final class RecoveryReport {
                         .append("  ")
                         .append(risk(story, alike, applied))
                         .append('\n'));
-        List<Integer> lacking = steps.stream().filter(Recovered::lacksFiles).map(Recovered::shard).toList();
+        List<Integer> lacking = steps.stream()
+                .filter(Recovered::lacksFiles)
+                .map(Recovered::shard)
+                .toList();
         if (!lacking.isEmpty()) {
             text.append("The survivor of ")
                     .append(Words.shards(lacking))
-                    .append(" is still copying, mending or checking its files. History and latest values of any age that no")
+                    .append(
+                            " is still copying, mending or checking its files. History and latest values of any age that no")
                     .append(" running node has may be lost too.\n");
         }
         List<Stalled> streams = streamsOf(steps);

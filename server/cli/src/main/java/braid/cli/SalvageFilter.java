@@ -1,6 +1,5 @@
 package braid.cli;
 
-import braid.model.KeyDigest;
 import braid.cli.SalvagedKey.Bounds;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
@@ -17,6 +16,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.KeyDigest;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.model.Words;
@@ -67,7 +67,12 @@ final class SalvageFilter {
     private record Keyless(int partition, long timestamp, int checksum) {}
 
     private record Line(
-            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key, @Nullable Keyless keyless, boolean mayBeResent) {}
+            Log log,
+            long stamp,
+            Recovered fate,
+            @Nullable SalvagedKey key,
+            @Nullable Keyless keyless,
+            boolean mayBeResent) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -234,8 +239,9 @@ final class SalvageFilter {
         }
         Set<@Nullable SalvagedKey> erased = heldBy(Obstacle.ERASED);
         if (!erased.isEmpty()) {
-            out.println("Skipped the lines of %s, for an erasure. To save one that was written after it, remove its field \"salvaged\"."
-                    .formatted(describe(erased::contains)));
+            out.println(
+                    "Skipped the lines of %s, for an erasure. To save one that was written after it, remove its field \"salvaged\"."
+                            .formatted(describe(erased::contains)));
         }
     }
 
@@ -338,7 +344,9 @@ final class SalvageFilter {
         SalvagedKey key = line.key();
         Obstacle inTable = key != null
                 ? key.obstacleTo(number, boundsOf(line), hasGap)
-                : hasGap || lastLookalike.getOrDefault(line.keyless(), Stamps.NONE) > boundsOf(line).keptThrough()
+                : hasGap
+                                || lastLookalike.getOrDefault(line.keyless(), Stamps.NONE)
+                                        > boundsOf(line).keptThrough()
                         ? Obstacle.DOUBTFUL
                         : Obstacle.NONE;
         return inTable == Obstacle.NONE && line.mayBeResent() ? Obstacle.RESENT : inTable;

@@ -18,7 +18,8 @@ record SalvageTarget(BraidClient client, Feed table) {
     /** A repair cannot delete a row that the table lacks, so a line that is saved after it could stay for good. */
     void requireNoSource() {
         // If the token may not ask, the lines themselves still say that a named writer may send them again.
-        for (SourceStatus source : noneIf(ErrorCode.FORBIDDEN, client.admin().sources().list())) {
+        for (SourceStatus source :
+                noneIf(ErrorCode.FORBIDDEN, client.admin().sources().list())) {
             String name = source.spec().name();
             if (table.name().startsWith(source.spec().tableNamed("")) && mayWrite(name)) {
                 throw new BraidException(
@@ -41,7 +42,8 @@ record SalvageTarget(BraidClient client, Feed table) {
 
     /** Sources can share the start of their tables' names, and one that has stopped may list no table. */
     private boolean mayWrite(String source) {
-        var tables = client.await(client.admin().sources().show(source)).progress().tables();
+        var tables =
+                client.await(client.admin().sources().show(source)).progress().tables();
         return tables.isEmpty() || tables.stream().anyMatch(each -> each.into().equals(table.name()));
     }
 

@@ -68,7 +68,8 @@ final class SetCommand extends ClientCommand {
         if (change.before() != null) {
             text.append("Before: ").append(oneLine(change.before())).append('\n');
         } else if (!applied) {
-            text.append("Nothing is trimmed for now. If a restore or a recovery has lost a table's own retention, set that first.\n");
+            text.append(
+                    "Nothing is trimmed for now. If a restore or a recovery has lost a table's own retention, set that first.\n");
         }
         text.append("After:  ").append(oneLine(change.after())).append('\n');
         if (change.shortens()) {

@@ -34,7 +34,8 @@ class RecoveryReportTest {
 
     @Test
     void aShardWithNoLogIsSaidToLoseItsGroups() {
-        Recovered empty = new Recovered(7, 1, 0, List.of(3, 4, 5), List.of(), 0, 0, List.of(1), null, 0, List.of(), 0, false);
+        Recovered empty =
+                new Recovered(7, 1, 0, List.of(3, 4, 5), List.of(), 0, 0, List.of(1), null, 0, List.of(), 0, false);
 
         assertThat(RecoveryReport.of(List.of(step(0, 9, null), empty), false))
                 .contains("No log is left of shard 7, so the groups that were kept there are lost");
@@ -62,6 +63,7 @@ class RecoveryReportTest {
                 other,
                 0,
                 List.of(),
-                Stamps.toMillis(stamp), false);
+                Stamps.toMillis(stamp),
+                false);
     }
 }

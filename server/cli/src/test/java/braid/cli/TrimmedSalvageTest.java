@@ -2,9 +2,6 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import braid.model.Limits;
-import braid.wire.Bytes;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -14,13 +11,16 @@ import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.Stamps;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,7 +107,8 @@ class TrimmedSalvageTest {
             client.await(client.admin().erase("orders", Bytes.utf8("ada")));
         }
 
-        shell.run("put", "orders", "--file", file(), "--outdated", "save", "--doubtful", "save").succeeded();
+        shell.run("put", "orders", "--file", file(), "--outdated", "save", "--doubtful", "save")
+                .succeeded();
 
         assertThat(table()).containsExactly("stock=new", "bob=Oslo");
     }
@@ -126,11 +127,13 @@ class TrimmedSalvageTest {
         shell.run("put", "orders", "--file", file()).succeeded();
 
         try (BraidClient client = BraidClient.connect(cluster.servers());
-                Reader reader = client.reader(ReadOptions.feed("orders").from(Start.earliest()).untilNow())) {
+                Reader reader = client.reader(
+                        ReadOptions.feed("orders").from(Start.earliest()).untilNow())) {
             List<Integer> sizes = new ArrayList<>();
             while (!reader.isFinished()) {
                 Optional.ofNullable(reader.poll(Duration.ofSeconds(10)))
-                        .ifPresent(batch -> batch.forEach(change -> sizes.add(change.value().length())));
+                        .ifPresent(batch ->
+                                batch.forEach(change -> sizes.add(change.value().length())));
             }
             assertThat(sizes).containsExactly(3, 6, Limits.NAMED_VALUE_BYTES, 5);
             assertThat(client.await(client.namedWriters().list())).isEmpty();
@@ -143,8 +146,8 @@ class TrimmedSalvageTest {
         String record = "{\"key\": null, \"value\": \"paid\", \"partition\": 0, \"timestamp\": 1700000000000";
         shell.run("put", "orders", "--file", Files.writeString(folder.resolve("retry.jsonl"), record + "}"))
                 .succeeded();
-        lines.add(record + ", \"salvaged\": \"%s\"}"
-                .formatted(new Salvaged(0, 7, lastStamp + 1, 0, 9, Stamps.NONE, 0, 0, 1)));
+        lines.add(record
+                + ", \"salvaged\": \"%s\"}".formatted(new Salvaged(0, 7, lastStamp + 1, 0, 9, Stamps.NONE, 0, 0, 1)));
 
         shell.run("put", "orders", "--file", file()).failedWith(ErrorCode.CONFLICT, "without a key", "--doubtful");
     }

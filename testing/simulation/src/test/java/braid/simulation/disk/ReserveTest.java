@@ -34,7 +34,8 @@ class ReserveTest extends Story {
         world.await(admin.previewDropTable("clicks").thenCompose(admin::dropTable));
 
         awaitRoom();
-        assertThat(read(ReadOptions.feed("customers").from(Start.earliest()).untilNow())).hasSize(41);
+        assertThat(read(ReadOptions.feed("customers").from(Start.earliest()).untilNow()))
+                .hasSize(41);
     }
 
     @Test
@@ -47,7 +48,8 @@ class ReserveTest extends Story {
         world.await(admin.previewSettings(Duration.ofSeconds(10), null, null).thenCompose(admin::changeSettings));
 
         awaitRoom();
-        assertThat(read(ReadOptions.feed("customers").from(Start.snapshot()).untilNow())).hasSize(40);
+        assertThat(read(ReadOptions.feed("customers").from(Start.snapshot()).untilNow()))
+                .hasSize(40);
     }
 
     @Test
@@ -56,7 +58,8 @@ class ReserveTest extends Story {
         put("customers", 40, 10);
         fillAll();
 
-        assertThat(read(ReadOptions.feed("customers").from(Start.snapshot()).untilNow())).hasSize(40);
+        assertThat(read(ReadOptions.feed("customers").from(Start.snapshot()).untilNow()))
+                .hasSize(40);
         assertThat(areAllFull()).as("writes get none of the reserve").isTrue();
     }
 
@@ -73,11 +76,13 @@ class ReserveTest extends Story {
     }
 
     private boolean areAllFull() {
-        return cluster.nodes.stream().allMatch(node -> node.node().shards().replicas().isDiskFull());
+        return cluster.nodes.stream()
+                .allMatch(node -> node.node().shards().replicas().isDiskFull());
     }
 
     private void awaitRoom() {
-        await(() -> cluster.nodes.stream().noneMatch(node -> node.node().shards().replicas().isDiskFull()));
+        await(() -> cluster.nodes.stream()
+                .noneMatch(node -> node.node().shards().replicas().isDiskFull()));
         world.await(cluster.operator.writer().put("customers", "key0", "new"));
     }
 }

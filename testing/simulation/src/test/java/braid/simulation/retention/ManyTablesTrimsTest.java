@@ -51,7 +51,8 @@ class ManyTablesTrimsTest extends Story {
 
         long late = allocatedBy(() -> writeFor(10, 1));
 
-        assertThat(SimCluster.shardOn(node(0), 0).logs().history().trimmedThrough()).isZero();
+        assertThat(SimCluster.shardOn(node(0), 0).logs().history().trimmedThrough())
+                .isZero();
         assertThat(late).isLessThan(early * 3 / 2);
         network.intercept(null);
     }

@@ -2,8 +2,6 @@ package braid.simulation.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import braid.catalog.Catalog;
 import braid.client.Admin;
 import braid.client.Change;
@@ -32,6 +30,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each table has its own retention and its share of a size limit, and can be dropped. */
 class TableLifetimesTest extends Story {
@@ -132,7 +132,8 @@ class TableLifetimesTest extends Story {
         startWithClicks(Policy.DEFAULT, A_MINUTE);
 
         for (int i = 0; i < 900; i++) {
-            world.await(admin().changeRetention(preview("orders", Duration.ofHours(2).plusSeconds(i).toMillis(), null)));
+            world.await(admin().changeRetention(
+                            preview("orders", Duration.ofHours(2).plusSeconds(i).toMillis(), null)));
             world.runFor(100_000);
         }
 

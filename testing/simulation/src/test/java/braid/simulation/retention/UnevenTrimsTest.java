@@ -133,8 +133,9 @@ class UnevenTrimsTest extends Story {
         for (String table : List.of("billing", "later")) {
             world.await(cluster.operator.admin().createTable(table, 20, "", 2));
         }
-        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()))
-                .stamp());
+        Instant saved =
+                Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()))
+                        .stamp());
         world.await(cluster.operator.writer().put("billing", keyIn(0), "in the quiet shard"));
         assertThat(trimmedThrough(ReadOptions.feed("billing"))).isEmpty();
         while (trimmedThroughIn(1) == 0) {
@@ -177,8 +178,9 @@ class UnevenTrimsTest extends Story {
                 20,
                 1);
         world.await(cluster.operator.admin().createTable("billing", 20, "", 2));
-        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()))
-                .stamp());
+        Instant saved =
+                Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), moreThanTheLimit()))
+                        .stamp());
         world.await(cluster.operator.groups().checkpoints("team", "billing", Start.latest()));
         while (trimmedThroughIn(1) == 0) {
             flood();
