@@ -13,7 +13,7 @@ public record GivenSettings(List<TopicPolicy.Setting> all) {
         GivenSettings given = catalog.get(KIND, table);
         return new TopicPolicy(
                 RetentionRules.of(catalog, table),
-                Keeping.of(catalog, table).compaction(),
+                Keeping.of(catalog, table).policy(),
                 given == null ? List.of() : given.all);
     }
 }

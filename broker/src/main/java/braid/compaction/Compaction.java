@@ -18,9 +18,10 @@ public final class Compaction {
         ValueCopier copier = new ValueCopier(context, shards, folder);
         ValueReconciler reconciler = new ValueReconciler(context, shards, folder, copier);
         ValueScrub scrub = new ValueScrub(context.loop(), copier, () -> listedIn(shards));
-        Compactor compactor = new Compactor(context, shards, folder);
+        SnapshotHolds holds = new SnapshotHolds(context.loop());
+Compactor compactor = new Compactor(context, shards, folder, holds);
         ValueReader reader = new ValueReader(context, shards, folder, compactor);
-        new SnapshotService(context, shards, reader, compactor).start();
+        new SnapshotService(context, shards, reader, compactor, holds).start();
         ValueLogService.start(context.catalog(), shards, reader);
 
         context.loop().every(ROUND_MICROS, () -> {

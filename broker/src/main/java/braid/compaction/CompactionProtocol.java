@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.wire.Since;
 import braid.latest.ValueFile;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
@@ -14,13 +15,22 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519, and 1755 to 1758. */
+/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519, 1755 to 1758, and 2151 to 2159. */
 public final class CompactionProtocol implements Vocabulary.Protocol {
-    /** Has a shard keep what a snapshot of some tables needs that starts about now, and no lower than a stamp from another shard. */
+    /**
+     * Has a shard keep what a snapshot of some tables needs that starts about now, and no lower than a stamp from another shard.
+     *
+     * @param snapshot unless 0, a random number by which {@link KeepSnapshot} will soon name the one stamp that is needed
+     */
     @Tag(1483)
-    public record ReserveSnapshot(int shard, List<Integer> tables, long atLeast) implements ToShard<SnapshotReserved> {}
+    public record ReserveSnapshot(int shard, List<Integer> tables, long atLeast, @Since(9) long snapshot) implements ToShard<SnapshotReserved> {}
 
-    /** The snapshot may be as of any stamp from one, which the shard has closed, to another. */
+    /** {@code CONFLICT} if the reservation is gone. */
+    @Since(9)
+    @Tag(2155)
+    public record KeepSnapshot(int shard, List<Integer> tables, long snapshot, long stamp) implements ToShard<Done> {}
+
+/** The snapshot may be as of any stamp from one, which the shard has closed, to another. */
     @Tag(1484)
     public record SnapshotReserved(long from, long through) implements Message {}
 
@@ -81,7 +91,7 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * Asks an ended shard for the next rows that a successor inherits.
      *
      * @param discarded the {@link braid.catalog.Keeping#discarded} that the successor knows
-     * @param isOfLog whether the topic is compacted, so that deletes and stamps are wanted too
+     * @param isOfLog whether the table is pinned, so that deletes and stamps are wanted too
      */
     @Tag(1510)
     public record ExportValues(int shard, long discarded, Position after, long endPartition, boolean isOfLog)
@@ -91,7 +101,7 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     public record ExportedValues(SnapshotRows rows, Legacy legacy) implements Message {}
 
     /** What a successor inherits besides the rows. See {@link TableValues.Listing}. */
-    public record Legacy(TableValues.@Nullable Gap gap, List<Position> expired, ValueAges ages) {}
+    public record Legacy(TableValues.@Nullable Gap gap, List<Position> expired, ValueAges ages, @Since(9) List<Position> forgotten) {}
 
     @Tag(1512)
     public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
@@ -124,4 +134,33 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     /** {@code BUSY} unless a replica has applied a stamp, and has every file that its registers list. */
     @Tag(1495)
     public record RequireValues(int shard, long stamp) implements Request<Done> {}
+
+/**
+ * Succeeds once a shard has compacted a table up to a closed stamp, and so has found whatever is missing.
+ *
+ * @param voidsOlder whether it must also have removed the rows from before a loss, since every key has been written again
+ */
+    @Since(9)
+    @Tag(2151)
+    public record FlushValues(int shard, int table, long through, boolean voidsOlder) implements ToShard<FlushedValues> {}
+
+    /** Whether values are missing that had been kept, and no operator has accepted that. */
+    @Since(9)
+    @Tag(2152)
+    public record FlushedValues(boolean hasLoss) implements Message {}
+
+    /** Asks what may lie in a compacted topic's partition before its history, which is gone up to a stamp. */
+    @Since(9)
+    @Tag(2153)
+    public record DescribeValueLog(int shard, long partition, long through) implements ToShard<ValueLogFacts> {}
+
+    /**
+     * Bounds on a partition's compacted records.
+     *
+     * @param lastTimestamp no producer's timestamp among them is higher
+     * @param forgotten the last delete that was given up, if any. Its stamp says when the values that it hid were last readable
+     */
+    @Since(9)
+    @Tag(2154)
+    public record ValueLogFacts(long lastTimestamp, @Nullable Position forgotten) implements Message {}
 }

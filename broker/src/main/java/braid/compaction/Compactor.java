@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.compaction.TableValues.Gap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -88,12 +89,12 @@ final class Compactor {
     private long drops;
     private boolean isStepDue;
 
-    Compactor(NodeContext context, Shards shards, ValueFolder folder) {
+    Compactor(NodeContext context, Shards shards, ValueFolder folder, SnapshotHolds holds) {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
         this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
-        this.rewriter = new Rewriter(context, folder, handover);
+        this.rewriter = new Rewriter(context, folder, handover, holds);
         this.aging = new ValueAging(context, this::isLed);
         shards.serve(
                 ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
@@ -202,7 +203,9 @@ final class Compactor {
 
         aging.review(values);
         incomplete.remove(values);
-        if (values.unacceptedGap(context.catalog()) != null) {
+        Gap gap = values.unacceptedGap(context.catalog());
+        // A topic's own retention is no trouble, unless somebody wants its snapshots.
+        if (gap != null && (gap.isLoss() || !values.expire(context.catalog()))) {
             incomplete.add(values);
         }
         if (values.areDiscarded(context.catalog())) {

@@ -36,8 +36,12 @@ final class MergePolicy {
         return last < 0 ? List.of() : bySize(files.subList(last + 1, files.size()), GROWTH_BESIDE, GROWTH_BESIDE);
     }
 
-    /** Returns whether retention has passed a delete, so that all files must be rewritten without its key's earlier values, or a row has expired. */
-    static boolean isErasureDue(List<ValueFile> files, long trimmedThrough, Horizon horizon) {
-        return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough || horizon.hasPassedSomeOf(file));
+    /**
+     * Returns whether all files must be rewritten, because retention has passed a change that may have replaced or deleted a value, or a
+     * row has expired. Any row of a later file may replace one. That rewrite takes in all that is flushed, so it comes once in a retention.
+     */
+static boolean isErasureDue(List<ValueFile> files, long trimmedThrough, Horizon horizon) {
+        return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough || horizon.hasPassedSomeOf(file))
+|| files.stream().skip(1).anyMatch(file -> file.firstStamp() <= trimmedThrough);
     }
 }

@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import braid.model.CompactionRules;
+import braid.latest.Horizon;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -83,16 +85,21 @@ final class Rewriter {
     /** How far the log has been read for a flush, and what that takes in memory. */
     private record Progress(long through, long bytes) {}
 
-    private final NodeContext context;
+    /** What a rewrite has left. */
+    private record Made(Optional<ValueFile> file, Rewrite.GivenUp givenUp) {}
+
+private final NodeContext context;
     private final ValueFolder folder;
     private final ValueHandover handover;
+private final SnapshotHolds holds;
 
     private final Map<Lane, JobLimit> limits = new EnumMap<>(Lane.class);
     private final Map<Lane, KeyTable> keyTables = new EnumMap<>(Lane.class);
 
     private long bytesWritten;
 
-    Rewriter(NodeContext context, ValueFolder folder, ValueHandover handover) {
+    Rewriter(NodeContext context, ValueFolder folder, ValueHandover handover, SnapshotHolds holds) {
+this.holds = holds;
         this.context = context;
         this.folder = folder;
         this.handover = handover;
@@ -109,8 +116,6 @@ final class Rewriter {
     CompletableFuture<?> flush(TableValues values) {
         return claim(values, Lane.FLUSH).thenCompose(claim -> {
             long[] through = {values.through()};
-
-            List<Position> expired = new ArrayList<>();
             LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
             return inTurn(claim, () -> {
                         List<Piece> pieces = new ArrayList<>();
@@ -119,17 +124,17 @@ final class Rewriter {
                             return make(
                                     claim,
                                     values.files().isEmpty(),
-                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate),
-                                    expired);
+                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate));
                         });
                     })
+                    // An acceptance that this node has not heard of must not seem to cover a later record.
+                    .thenCompose(made -> keyless.get() == Long.MAX_VALUE ? CompletableFuture.completedFuture(made) : context.catalog().refresh().thenApply(fresh -> made))
                     .thenCompose(made -> list(
                             claim,
-                            made,
-                            listing -> withKeyless(listing, values, keyless.get())
-                                    .replacing(List.of(), made.orElse(null), through[0])
-                                    .withExpired(expired)))
-                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                            made.file,
+                            listing -> withLosses(withKeyless(listing, values, keyless.get()), claim, made)
+                                    .replacing(List.of(), made.file.orElse(null), through[0])))
+.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
                             : CompletableFuture.failedFuture(error));
         });
@@ -144,26 +149,45 @@ final class Rewriter {
             }
             boolean isOldest = inputs.size() == values.files().size();
 
-            List<Position> expired = new ArrayList<>();
-            return inTurn(
-                            claim,
-                            () -> make(
-                                    claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys), expired))
+            return inTurn(claim, () -> make(claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys)))
                     .thenCompose(made -> list(
                             claim,
-                            made,
-                            listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)
-                                    .withExpired(expired)));
+                            made.file,
+                            listing -> withLosses(listing, claim, made).replacing(inputs, made.file.orElse(null), Stamps.NONE)));
         });
     }
 
-    /** The first record without a key since the operator's last acceptance decides which snapshots are refused. */
+    /** Notes the rows that have gone for their age. It calls the rewrite off if they are wanted by now. */
+    private Listing withLosses(Listing listing, Claim claim, Made made) {
+        TableValues values = claim.values;
+        List<Position> expired = made.givenUp.expired();
+        Horizon now = values.horizon(context.catalog());
+        if (expired.stream().anyMatch(row -> row.stamp() > now.valuesThrough())
+                || made.givenUp.deletes().stream().anyMatch(row -> row.stamp() > now.tombstonesThrough())) {
+            throw claim.lost();
+        }
+        CompactionRules rules = values.compaction(context.catalog());
+        long keptMillis = rules == null ? 0 : Math.min(rules.tombstoneMillis(), Stamps.toMillis(claim.name.claim()));
+        long trimmedBy = claim.name.claim() - Stamps.ofMillis(keptMillis);
+        boolean isPinned = values.isPinned(context.catalog());
+        Listing noted = listing.withExpired(isPinned ? expired : List.of())
+                .withForgotten(made.givenUp.deletes().stream()
+                        .filter(row -> isPinned && values.shard().registers().version() >= 9)
+                        .map(row -> new Position(Math.max(trimmedBy, row.stamp()), row.partition(), row.sequence()))
+                        .toList());
+        long lastExpired = expired.stream().mapToLong(Position::stamp).reduce(Stamps.NONE, Math::max);
+        return lastExpired == Stamps.NONE
+                ? noted
+                : noted.withFound(new Gap(lastExpired, Keeping.of(context.catalog(), values.table()).accepted(), false, false));
+    }
+
+/** The first record without a key since the operator's last acceptance decides which snapshots are refused. */
     private Listing withKeyless(Listing listing, TableValues values, long stamp) {
         if (stamp == Long.MAX_VALUE) {
             return listing;
         }
         Gap found = new Gap(stamp, Keeping.of(context.catalog(), values.table()).accepted(), true, false);
-        return listing.with(listing.gap() == null ? found : found.union(listing.gap()));
+        return listing.withFound(found);
     }
 
     private CompletableFuture<Claim> claim(TableValues values, Lane lane) {
@@ -213,33 +237,29 @@ final class Rewriter {
                 });
     }
 
-    /** Makes a file, and adds to a list what has {@linkplain Rewrite#expired expired}. */
-    private CompletableFuture<Optional<ValueFile>> make(
-            Claim claim,
-            boolean isOldest,
-            BiFunction<Rewrite.Target, KeyTable, Rewrite> begin,
-            List<Position> expired) {
-        claim.requireHeld();
+    private CompletableFuture<Made> make(Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
+claim.requireHeld();
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
         Rewrite.Target target = new Rewrite.Target(
                 folder.disk(),
                 claim.name,
-                claim.values.points(),
+                holds.pointsOf(claim.values),
                 isOldest,
                 claim.values.horizon(context.catalog()),
                 claim.values.shard().erased());
-        CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
+        int version = claim.values.shard().registers().version();
+CompletableFuture<Made> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
                             return worker.submit(rewrite::step);
                         })
-                        .thenAccept(done -> expired.addAll(rewrite.expired()))
-                        .thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
-        return folder.track(claim.name, worker, made, Optional::isPresent);
+                        .thenCompose(done -> worker.submit(() -> new Made(
+                                Optional.ofNullable(rewrite.finish()).map(file -> file.inVersion(version)), rewrite.givenUp()))));
+        return folder.track(claim.name, worker, made, result -> result.file.isPresent());
     }
 
-    /** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
+/** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
     private CompletableFuture<Long> passTrimmed(Claim claim) {
         TableValues values = claim.values;
         return values.lastTrimmed()
@@ -254,7 +274,8 @@ final class Rewriter {
     /** It takes no turn, since it holds little, and may wait for a flush of a predecessor on this node. */
     private CompletableFuture<Long> inherit(Claim claim, long through) {
         Worker worker = folder.worker(TableValues.nameOf(Lane.MERGE));
-        ValueImport file = new ValueImport(folder.disk(), claim.name);
+        int version = claim.values.shard().registers().version();
+ValueImport file = new ValueImport(folder.disk(), claim.name);
         CompletableFuture<Legacy> fetched = handover.fetch(claim.values, pieces -> {
             claim.requireHeld();
             ErasedKeys erased = claim.values.shard().erased();
@@ -267,7 +288,7 @@ final class Rewriter {
                         claim.name,
                         worker,
                         fetched.thenCompose(legacy -> inheritAges(claim.values, legacy))
-                                .thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
+                                .thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()).map(made -> made.inVersion(version)))),
                         Optional::isPresent)
                 .thenCompose(made -> list(
                         claim,
@@ -278,7 +299,7 @@ final class Rewriter {
                                         listing.discarded(),
                                         fetched.join().gap(),
                                         List.of())
-                                .withExpired(fetched.join().expired())));
+                                .withExpired(fetched.join().expired()).withForgotten(version >= 9 ? fetched.join().forgotten() : List.of())));
     }
 
     private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {

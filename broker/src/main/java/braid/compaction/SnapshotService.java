@@ -1,5 +1,10 @@
 package braid.compaction;
 
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import braid.compaction.CompactionProtocol.FlushedValues;
+import braid.compaction.CompactionProtocol.FlushValues;
+import braid.compaction.CompactionProtocol.KeepSnapshot;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -32,7 +37,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A shard leader's part in snapshots: it reserves their stamps, and reads their rows. */
 final class SnapshotService {
-    /** A snapshot's stamp is the highest of its shards', and may be this far ahead of each. */
+    /** A snapshot's stamp is the highest of its shards'. Until the cluster has version 9, each keeps a span of this length for it. */
     private static final long RESERVED_STAMPS = Stamps.ofMillis(4_000);
 
     private final NodeContext context;
@@ -40,8 +45,10 @@ final class SnapshotService {
 
     private final Compactor compactor;
     private final ValueReader reader;
+private final SnapshotHolds holds;
 
-    SnapshotService(NodeContext context, Shards shards, ValueReader reader, Compactor compactor) {
+    SnapshotService(NodeContext context, Shards shards, ValueReader reader, Compactor compactor, SnapshotHolds holds) {
+this.holds = holds;
         this.context = context;
         this.shards = shards;
         this.reader = reader;
@@ -50,6 +57,8 @@ final class SnapshotService {
 
     void start() {
         shards.serve(ReserveSnapshot.class, this::reserve);
+shards.serve(KeepSnapshot.class, this::keep);
+shards.serve(FlushValues.class, this::flush);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
         shards.serve(ExportValues.class, this::export);
@@ -64,22 +73,35 @@ final class SnapshotService {
 
     private CompletableFuture<SnapshotReserved> reserve(Shard shard, ReserveSnapshot request) {
         shard.span().requireReaching(Stamps.NONE);
-        List<TableValues> tables = request.tables().stream()
-                .map(table -> new TableValues(shard, table))
-                .toList();
+        List<TableValues> tables = valuesOf(shard, request.tables());
         return Futures.all(tables.stream()
                         .map(values -> requireWhole(values, Long.MAX_VALUE))
                         .toList())
                 .thenCompose(whole -> shard.close(request.atLeast()))
                 .thenComposeAsync(
-                        closed -> toReserve(tables).isEmpty()
-                                ? completedFuture(closed)
-                                : tables.get(0).update(() -> toReserve(tables), context.loop()),
-                        context.loop())
+                        closed -> request.snapshot() == 0
+                                ? reserveSpan(tables, closed)
+                                : completedFuture(new SnapshotReserved(holds.hold(shard, request.snapshot(), request.tables()), Long.MAX_VALUE)),
+                        context.loop());
+    }
+
+    private CompletableFuture<Done> keep(Shard shard, KeepSnapshot request) {
+        List<TableValues> tables = valuesOf(shard, request.tables());
+        long point = request.stamp();
+        Supplier<List<Registers.Put>> puts = () -> tables.stream()
+                .map(values -> values.toSet(values.points().with(point, point)))
+                .toList();
+        return holds.replace(shard, request.snapshot(), point, () -> tables.get(0).update(puts, context.loop()))
+                .thenApply(logged -> {
+                    beginFlushes(tables, Math.min(point, logged));
+                    return new Done();
+                });
+    }
+
+    private CompletableFuture<SnapshotReserved> reserveSpan(List<TableValues> tables, long closed) {
+        return (toReserve(tables).isEmpty() ? completedFuture(closed) : tables.get(0).update(() -> toReserve(tables), context.loop()))
                 .thenApply(from -> {
-                    // All shards flush at once, and not each when the reader comes to it.
-                    tables.forEach(values -> Futures.whenDone(
-                            context.loop(), compactor.flushThrough(values, from), done -> {}, refusal -> {}));
+                    beginFlushes(tables, from);
                     return new SnapshotReserved(
                             from,
                             tables.stream()
@@ -89,7 +111,16 @@ final class SnapshotService {
                 });
     }
 
-    private static List<Registers.Put> toReserve(List<TableValues> tables) {
+    /** All shards flush at once, and not each when the reader comes to it. */
+    private void beginFlushes(List<TableValues> tables, long through) {
+        tables.forEach(values -> Futures.whenDone(context.loop(), compactor.flushThrough(values, through), done -> {}, refusal -> {}));
+    }
+
+    private static List<TableValues> valuesOf(Shard shard, List<Integer> tables) {
+        return tables.stream().map(table -> new TableValues(shard, table)).toList();
+    }
+
+private static List<Registers.Put> toReserve(List<TableValues> tables) {
         Shard shard = tables.get(0).shard();
         long from = shard.closedStamp();
         return tables.stream()
@@ -130,16 +161,47 @@ final class SnapshotService {
                             .toList())
                     .thenRun(() -> {});
         }
-        return reader.awaitFlush(values, point)
-                .thenRun(() -> {
-                    if (!values.reach(point)) {
-                        throw stillCompacting(values.shard());
-                    }
-                })
-                .thenCompose(flushed -> requireWhole(values, point));
+        return requireFlushed(values, point).thenCompose(flushed -> requireWhole(values, point));
     }
 
-    private BraidException stillCompacting(Shard shard) {
+    private CompletableFuture<FlushedValues> flush(Shard shard, FlushValues request) {
+        shard.span().requireReaching(Long.MAX_VALUE);
+        TableValues values = new TableValues(shard, request.table());
+        return shard.close(request.through())
+                .thenComposeAsync(closed -> requireFlushed(values, request.through()), context.loop())
+                .thenCompose(flushed -> {
+                    Gap loss = values.unacceptedLoss(context.catalog());
+                    return (loss != null && request.voidsOlder() ? voidThrough(values, loss.through()) : completedFuture(null))
+                            .thenApply(gone -> new FlushedValues(loss != null));
+                });
+    }
+
+    /** What is lost may have replaced or deleted any older row. The snapshots that had those rows go with them. */
+    private CompletableFuture<Long> voidThrough(TableValues values, long stamp) {
+        return values.update(() -> values.toVoidThrough(stamp), context.loop()).thenApply(logged -> {
+            if (values.files().stream().anyMatch(file -> file.firstStamp() <= stamp)) {
+                throw new BraidException(
+                        ErrorCode.BUSY, "Shard " + values.shard().id() + " is still removing the values from before the loss.", 1_000);
+            }
+            return logged;
+        });
+    }
+
+/** A table that keeps no values would never be flushed. */
+    private CompletableFuture<Void> requireFlushed(TableValues values, long point) {
+        Catalog catalog = context.catalog();
+        return (values.areKept(catalog) ? CompletableFuture.<Void>completedFuture(null) : catalog.refresh())
+                .thenCompose(known -> values.areKept(catalog)
+                        ? reader.awaitFlush(values, point)
+                        : CompletableFuture.failedFuture(notKept(values.nameIn(catalog))))
+                .thenRun(() -> {
+                    if (values.areDiscarded(catalog) || !values.reach(point)) {
+                        throw stillCompacting(values.shard());
+                    }
+                });
+    }
+
+private BraidException stillCompacting(Shard shard) {
         BraidException full = shards.lackOfRoom(shard);
         return full != null
                 ? full
@@ -156,10 +218,7 @@ final class SnapshotService {
         }
         TableValues values =
                 new TableValues(shard, PartitionIds.table(request.after().partition()));
-        if (!isReserved(values, point)) {
-            return refuseUnreserved(values, point);
-        }
-        return reader.awaitFlush(values, point)
+        if (!isReserved(values, point)) { return refuseUnreserved(values, point); } return reader.awaitFlush(values, point)
                 .thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
     }
@@ -185,7 +244,8 @@ final class SnapshotService {
                     Legacy legacy = new Legacy(
                             gap,
                             listing == null ? List.of() : listing.expired(),
-                            values.ages().through(end));
+                            values.ages().through(end),
+listing == null ? List.of() : listing.forgotten());
                     return reader.read(
                                     shard,
                                     new SnapshotScan.Query(
@@ -193,7 +253,8 @@ final class SnapshotService {
                                             request.after(),
                                             request.endPartition(),
                                             List.of(),
-                                            request.isOfLog()))
+// An acceptance of the loss will go by the rows' stamps.
+request.isOfLog() || values.unacceptedLoss(context.catalog()) != null))
                             .thenApply(rows -> new ExportedValues(rows, legacy));
                 }));
     }
@@ -231,13 +292,14 @@ final class SnapshotService {
      */
     private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, long point) {
         Catalog catalog = context.catalog();
+        LongPredicate hasExpired = trimmed -> (point < trimmed && trimmed > values.inheritedThrough())
+                || point < Keeping.of(catalog, values.table()).discarded()
+                || values.isReleased()
+                || catalog.shardMap().standsIn(values.shard().id(), point);
         return values.lastTrimmed()
-                .thenCompose(trimmed -> catalog.refresh().thenCompose(fresh -> {
-                    boolean isGivenUp = (point < trimmed && trimmed > values.inheritedThrough())
-                            || point < Keeping.of(catalog, values.table()).discarded()
-                            || values.isReleased()
-                            || catalog.shardMap().standsIn(values.shard().id(), point);
-                    if (catalog.droppedTables().contains(values.table())) {
+                .thenCompose(trimmed -> (hasExpired.test(trimmed) ? CompletableFuture.<Void>completedFuture(null) : catalog.refresh()).thenCompose(known -> {
+                    boolean isGivenUp = hasExpired.test(trimmed);
+if (catalog.droppedTables().contains(values.table())) {
                         return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
                     }
                     return Futures.refused(
@@ -285,10 +347,11 @@ final class SnapshotService {
 
                 throw new BraidException(
                         ErrorCode.CONFLICT,
-                        ("A snapshot of table '%s' would be incomplete: retention removed changes up to %s before their values were"
-                                        + " kept. Write every key again, then run 'braid table set %1$s --keep latest --complete'.")
+                        ("A snapshot of table '%1$s' would be incomplete: retention has removed changes up to %2$s whose values are not"
+ + " kept. Write every key again, then run 'braid table set %1$s --keep latest --complete'.%3$s")
                                 .formatted(
-                                        values.nameIn(catalog), catalog.dates().timeOf(through)));
+                                        values.nameIn(catalog), catalog.dates().timeOf(through),
+                                        gap != null && gap.isLoss() && Keeping.of(catalog, values.table()).isForSnapshots() ? " That removes the older values, which the lost changes may have replaced." : ""));
             }
         });
     }

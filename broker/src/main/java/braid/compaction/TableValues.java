@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import java.util.Collections;
+import braid.wire.Since;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -68,38 +70,62 @@ public record TableValues(Shard shard, int table) {
      * @param discarded the {@link Keeping#discarded} after which they were begun
      * @param gap set if changes were trimmed before they got here
      * @param expired for a pinned table, each partition's last change that is gone though no later one may have replaced it
+     * @param forgotten for a pinned table, each partition's last delete that is gone. The stamp says when the values that it hid were last readable
+     * @param voidThrough the stamp up to which all rows are to go, since changes that may have replaced them are lost
      */
     public record Listing(
             List<ValueFile> files,
             long through,
             long discarded,
-            @Nullable Gap gap,
-            List<Position> expired) {
+            @Nullable Gap gap, List<Position> expired, @Since(9) List<Position> forgotten, @Since(9) long voidThrough) {
+        public Listing(List<ValueFile> files, long through, long discarded, @Nullable Gap gap, List<Position> expired) {
+            this(files, through, discarded, gap, expired, List.of(), Stamps.NONE);
+        }
+
         /** Returns whether this is what an ended shard lists once its successors have taken over. It never compacts the table again. */
         boolean isReleased() {
             return through == Long.MAX_VALUE;
         }
 
         Listing with(Gap newer) {
-            return new Listing(files, through, discarded, newer, expired);
+            return new Listing(files, through, discarded, newer, expired, forgotten, voidThrough);
+        }
+
+        Listing withFound(Gap found) {
+            return with(gap == null ? found : found.union(gap));
         }
 
         Listing withExpired(List<Position> more) {
-            SortedMap<Long, Position> last = new TreeMap<>();
-            Stream.concat(expired.stream(), more.stream()).sorted().forEach(each -> last.put(each.partition(), each));
-            return new Listing(files, through, discarded, gap, List.copyOf(last.values()));
+            return new Listing(files, through, discarded, gap, lastOfEach(expired, more), forgotten, voidThrough);
+        }
+
+        Listing withForgotten(List<Position> more) {
+            return new Listing(files, through, discarded, gap, expired, lastOfEach(forgotten, more), voidThrough);
+        }
+
+        Listing withVoid(long stamp) {
+            return new Listing(files, through, discarded, gap, expired, forgotten, Math.max(voidThrough, stamp));
         }
 
         /** Returns the sequence number up to which a partition has expired, or 0. */
         long startOf(long partition) {
-            return expired.stream()
-                    .filter(each -> each.partition() == partition)
-                    .mapToLong(Position::sequence)
-                    .findAny()
-                    .orElse(0);
+            Position last = lastIn(expired, partition);
+            return last == null ? 0 : last.sequence();
         }
 
-        /** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
+        static @Nullable Position lastIn(List<Position> lasts, long partition) {
+            return lasts.stream().filter(each -> each.partition() == partition).findAny().orElse(null);
+        }
+
+        private static List<Position> lastOfEach(List<Position> some, List<Position> more) {
+            SortedMap<Long, Position> last = new TreeMap<>();
+            Stream.concat(some.stream(), more.stream())
+                    .forEach(each -> last.merge(each.partition(), each, (one, other) -> new Position(
+                            Math.max(one.stamp(), other.stamp()), one.partition(), Math.max(one.sequence(), other.sequence()))));
+            return List.copyOf(last.values());
+        }
+
+/** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
         Listing replacing(List<ValueFile> old, @Nullable ValueFile made, long newThrough) {
             List<ValueFile> all = new ArrayList<>(files);
             int place = old.isEmpty() ? all.size() : all.indexOf(old.get(0));
@@ -107,7 +133,7 @@ public record TableValues(Shard shard, int table) {
             if (made != null) {
                 all.add(place, made);
             }
-            return new Listing(all, Math.max(through, newThrough), discarded, gap, expired);
+            return new Listing(all, Math.max(through, newThrough), discarded, gap, expired, forgotten, voidThrough);
         }
     }
 
@@ -127,16 +153,18 @@ public record TableValues(Shard shard, int table) {
             if (accepted != other.accepted) {
                 return accepted > other.accepted ? this : other; // The other has been accepted.
             }
-            boolean areKeyless = isKeyless && other.isKeyless;
+            if (isKeyless != other.isKeyless) {
+                return isKeyless ? other : this;
+            }
             return new Gap(
-                    areKeyless ? Math.min(through, other.through) : Math.max(through, other.through),
+                    isKeyless ? Math.min(through, other.through) : Math.max(through, other.through),
                     accepted,
-                    areKeyless,
+                    isKeyless,
                     isLoss || other.isLoss);
         }
     }
 
-    /** Returns the files that a replica will list once its whole log is applied. */
+/** Returns the files that a replica will list once its whole log is applied. */
     static List<ValueFile> loggedFilesIn(Shard shard) {
         return loggedListingsIn(shard).stream()
                 .flatMap(listing -> listing.files.stream())
@@ -276,20 +304,36 @@ public record TableValues(Shard shard, int table) {
     /** Returns the rules of the table's topic, if that is compacted. */
     @Nullable
     CompactionRules compaction(Catalog catalog) {
-        CompactionRules rules = Keeping.of(catalog, table).compaction();
-        return rules == null ? null : rules.under(catalog.retentionMillis());
+        return Keeping.of(catalog, table).rulesIn(catalog);
     }
 
-    /** Returns what is to go for its age. Nothing is while a loss of the catalog's past may have undone a change of the rules. */
+    boolean isPinned(Catalog catalog) {
+        Table known = catalog.table(table);
+        return known != null && known.pinned();
+    }
+
+    /** Returns whether the values leave the files when they pass their topic's retention. */
+    boolean expire(Catalog catalog) {
+        CompactionRules rules = compaction(catalog);
+        return rules != null && rules.valueMillis() != CompactionRules.FOR_EVER && !Keeping.of(catalog, table).isHeld();
+    }
+
+    /**
+     * Returns what is to go for its age. Nothing is while a loss of the catalog's past may have undone a change of the rules. A pinned
+     * table keeps the deletes of its history, since its topic may be made a compacted one.
+     */
     Horizon horizon(Catalog catalog) {
         CompactionRules rules = compaction(catalog);
+        Listing listing = listing();
+        long lapsed = listing == null ? Stamps.NONE : listing.voidThrough;
         if (rules == null) {
-            return Horizon.OF_SNAPSHOTS;
+            return new Horizon(isPinned(catalog) ? trimmedThrough() : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false);
         }
-        return (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
+        Horizon byAge = (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
+        return new Horizon(byAge.tombstonesThrough(), expire(catalog) ? Math.max(lapsed, byAge.valuesThrough()) : lapsed, true);
     }
 
-    /** Returns the stamp at or below which the log has trimmed the table. */
+/** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
     }
@@ -347,10 +391,19 @@ public record TableValues(Shard shard, int table) {
     Gap unacceptedGap(Catalog catalog) {
         Listing listing = listing();
         Gap gap = listing == null ? null : listing.gap;
+        if (listing != null && gap == null && !listing.expired.isEmpty()) { // Release 0.7.0 noted no gap for those.
+            gap = new Gap(Collections.max(listing.expired).stamp(), 0, false, false);
+        }
         return gap != null && Keeping.of(catalog, table).accepted() <= gap.accepted ? gap : null;
     }
 
-    /** Returns what makes the snapshot of a stamp incomplete. A later record without a key follows it as an ordinary change. */
+    @Nullable
+    Gap unacceptedLoss(Catalog catalog) {
+        Gap gap = unacceptedGap(catalog);
+        return gap != null && gap.isLoss ? gap : null;
+    }
+
+/** Returns what makes the snapshot of a stamp incomplete. A later record without a key follows it as an ordinary change. */
     @Nullable
     Gap gapAt(long point, Catalog catalog) {
         Gap gap = unacceptedGap(catalog);
@@ -408,7 +461,13 @@ public record TableValues(Shard shard, int table) {
                 toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
     }
 
-    Registers.Put toUnlist() {
+    /** Gives up the rows up to a stamp, and all snapshots. */
+    List<Registers.Put> toVoidThrough(long stamp) {
+        Listing listing = listing();
+        return Stream.concat(Stream.of(toSet(SnapshotPoints.NONE)), Stream.ofNullable(listing).map(known -> toSet(known.withVoid(stamp)))).toList();
+    }
+
+Registers.Put toUnlist() {
         return new Registers.Put(keyOf("files"), versionOf("files"), null);
     }
 

@@ -41,7 +41,7 @@ final class ValueAging {
         CompactionRules rules = values.compaction(context.catalog());
         if (rules != null
                 && values.files().stream()
-                        .anyMatch(file -> rules.valueMillis() != FOR_EVER
+                        .anyMatch(file -> hasValuesToAge(values, rules)
                                 || (rules.tombstoneMillis() != FOR_EVER
                                         && file.firstTombstone() <= values.trimmedThrough()))) {
             counting.putIfAbsent(values, Counting.NEW);
@@ -50,7 +50,12 @@ final class ValueAging {
         }
     }
 
-    void round() {
+    /** Those that an operator keeps stay in the files, and only new consumers begin after them. */
+    private boolean hasValuesToAge(TableValues values, CompactionRules rules) {
+        return rules.valueMillis() != FOR_EVER && (values.expire(context.catalog()) || values.ages().lapsedThrough(rules) < values.through());
+    }
+
+void round() {
         counting.keySet().removeIf(values -> !isLed.test(values.shard()));
         new LinkedHashMap<>(counting).forEach((values, count) -> {
             CompactionRules rules = values.compaction(context.catalog());

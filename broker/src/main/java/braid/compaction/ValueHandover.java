@@ -78,7 +78,7 @@ final class ValueHandover {
             ArrayDeque<Share> left = sharesOf(values);
             long discarded = Keeping.of(catalog, values.table()).discarded();
 
-            boolean isOfLog = values.compaction(catalog) != null;
+            boolean isOfLog = values.isPinned(catalog);
             List<Legacy> legacies = new ArrayList<>();
             return Steps.repeat(loop, left, ArrayDeque::isEmpty, same -> {
                         Share share = left.remove();
@@ -111,7 +111,8 @@ final class ValueHandover {
                 legacies.stream()
                         .map(Legacy::ages)
                         .reduce(ValueAges::commonWith)
-                        .orElse(ValueAges.NONE));
+                        .orElse(ValueAges.NONE),
+legacies.stream().flatMap(each -> each.forgotten().stream()).distinct().toList());
     }
 
     /** Has an ended shard give up a table's files, if its successors have the values and no snapshot needs them here. */

@@ -1,5 +1,8 @@
 package braid.compaction;
 
+import braid.catalog.Keeping;
+import braid.compaction.CompactionProtocol.ValueLogFacts;
+import braid.compaction.CompactionProtocol.DescribeValueLog;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.FindLastValue;
@@ -38,6 +41,7 @@ final class ValueLogService {
         shards.serve(ReadValueLog.class, service::read);
         shards.serve(FindValueStart.class, service::findStart);
         shards.serve(FindLastValue.class, service::findLast);
+shards.serve(DescribeValueLog.class, service::describe);
     }
 
     private CompletableFuture<SnapshotRows> read(Shard shard, ReadValueLog request) {
@@ -78,7 +82,18 @@ final class ValueLogService {
                         .thenApply(ValueSequence::new));
     }
 
-    /** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
+    private CompletableFuture<ValueLogFacts> describe(Shard shard, DescribeValueLog request) {
+        return withValues(shard, request.partition(), request.through(), values -> {
+            Listing listing = values.listing();
+            return CompletableFuture.completedFuture(new ValueLogFacts(
+                    filesThrough(values, request.through()).stream()
+                            .mapToLong(file -> file.lastTimestampThrough(request.through()))
+                            .reduce(-1, Math::max),
+                    listing == null ? null : Listing.lastIn(listing.forgotten(), request.partition())));
+        });
+    }
+
+/** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
     private <T> CompletableFuture<T> withValues(
             Shard shard, long partition, long through, Function<TableValues, CompletableFuture<T>> read) {
         TableValues values = new TableValues(shard, PartitionIds.table(partition));
@@ -104,14 +119,19 @@ final class ValueLogService {
     }
 
     private void requireNoLoss(TableValues values) {
-        Gap gap = values.unacceptedGap(catalog);
-        if (gap != null && gap.isLoss()) {
+        Gap gap = values.unacceptedLoss(catalog);
+if (gap != null) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    ("Compacted topic %s has lost records from up to %s, as a forced recovery or a restore can cause. Write every key again,"
-                                    + " or do without, and then run 'braid table set %1$s --keep latest --complete'.")
-                            .formatted(values.nameIn(catalog), catalog.dates().timeOf(gap.through())));
-        }
+                    ("Compacted topic %1$s has lost records from up to %2$s, as a forced recovery or a restore can cause. Write every key again,"
+                                    + " and then run 'braid table set %1$s --keep latest --complete'. %3$s")
+                            .formatted(
+                                    values.nameIn(catalog),
+                                    catalog.dates().timeOf(gap.through()),
+                                    Keeping.of(catalog, values.table()).isForSnapshots()
+                                            ? "That removes the older records, which the lost ones may have replaced."
+                                            : "That serves the older records too, though lost ones may have replaced or deleted them. To remove them, first run it without --complete."));
+}
     }
 
     private CompletableFuture<Long> lastThrough(TableValues values, long partition, long stamp) {

@@ -44,7 +44,7 @@ public final class Mergers {
         this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new OpeningPacer(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
-        this.completeSnapshots = new CompleteSnapshots(context.leaders());
+        this.completeSnapshots = new CompleteSnapshots(context);
         this.largeEntries = new LargeEntries(() -> HeapShare.LARGE_ENTRIES.of(context.host()));
         this.readAhead =
                 new CreditBudget(() -> HeapShare.MERGERS.of(context.host()) * 5 / 6); // The rest is for overdrafts.

@@ -1,5 +1,7 @@
 package braid.merge;
 
+import braid.shard.ShardProtocol.ReadRegisters;
+import braid.shard.Fences;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -72,18 +74,16 @@ final class SnapshotSource implements PageSource {
         this.sink = sink;
     }
 
-    /** Only the present catalog is sure to have the layout of the snapshot's stamp. */
     @Override
     public void open() {
-        Catalog catalog = context.catalog();
-        CompletableFuture<Void> current = view.followsLayouts() ? catalog.refresh() : completedFuture(null);
         whenAnswered(
-                current.thenComposeAsync(fresh -> catalog.requireFeed(view.feed()), context.loop())
+                requireLayout()
+                        .thenComposeAsync(known -> context.catalog().requireFeed(view.feed()), context.loop())
                         .thenCompose(feed -> context.leaders().acrossMoves(map -> plan(feed, map))),
                 epoch -> lineage = lineage.withEpoch(epoch));
     }
 
-    @Override
+@Override
     public void release(int weight) {
         credit += weight;
         goOn();
@@ -104,7 +104,23 @@ final class SnapshotSource implements PageSource {
         closed = true;
     }
 
-    /** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
+    /** The present catalog has the layout of the snapshot's stamp. So has any copy that knows of every fence in the stream's home up to there. */
+    private CompletableFuture<Void> requireLayout() {
+        Catalog catalog = context.catalog();
+        Feed feed = catalog.feed(view.feed());
+        if (!view.followsLayouts()) {
+            return completedFuture(null);
+        } else if (feed == null || !view.existsIn(feed)) {
+            return catalog.refresh();
+        }
+        return complete.refreshSoon().thenCompose(isFresh -> isFresh
+                ? completedFuture(null)
+                : context.leaders()
+                        .call(new ReadRegisters(view.homeIn(feed, catalog.shardMap().now()), Fences.prefix(feed.id(), view.stream())))
+                        .thenCompose(fences -> Fences.limit(fences.registers(), feed.settled()) > point ? completedFuture(null) : catalog.refresh()));
+    }
+
+/** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
     private CompletableFuture<Integer> plan(Feed feed, ShardMap map) {
         if (view.followsLayouts() && point <= feed.horizonOf(view.stream())) {
             throw feed.behindHorizon(view.stream(), context.catalog().dates());
@@ -128,8 +144,10 @@ final class SnapshotSource implements PageSource {
                 .filter(range -> position.isBefore(point, range.end, 0))
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);
+        // A cursor past the start was given after the check, and a stream that a later resize has added has no row to be wrong.
+        boolean needsCheck = position.stamp() < point && !unread.isEmpty();
         return Futures.all(asked)
-                .thenCompose(closed -> complete.require(feed, map, point))
+                .thenCompose(closed -> needsCheck ? complete.require(feed, view, map, point) : completedFuture(null))
                 .thenApply(all -> view.epochAt(
                         handOffs.of(feed),
                         Position.endOf(point),

@@ -1,5 +1,8 @@
 package braid.merge;
 
+import braid.compaction.CompactionProtocol.KeepSnapshot;
+import braid.catalog.Keeping;
+import braid.peer.NodeContext;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.ReserveSnapshot;
@@ -19,16 +22,23 @@ final class SnapshotStamps {
 
     private SnapshotStamps() {}
 
-    static CompletableFuture<Long> reserve(Leaders leaders, Feed feed, BitSet shards) {
+    static CompletableFuture<Long> reserve(NodeContext context, Feed feed, BitSet shards) {
+        Leaders leaders = context.leaders();
         List<Integer> tables = feed.tables().stream().map(Table::id).toList();
-        return reserve(leaders, tables, shards, feed.layout().since() + 1, ATTEMPTS);
+        long snapshot = Keeping.hasAllFields(context.catalog()) ? context.loop().random().nextLong() | 1 : 0;
+        return reserve(leaders, tables, shards, feed.layout().since() + 1, snapshot, ATTEMPTS)
+                .thenCompose(stamp -> snapshot == 0 ? completedFuture(stamp) : Futures.all(shards.stream()
+                                .mapToObj(shard -> leaders.call(new KeepSnapshot(shard, tables, snapshot, stamp)))
+                                .toList())
+                        .thenApply(kept -> stamp)
+                        .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT) ? notAgreed() : CompletableFuture.failedFuture(error)));
     }
 
-    /** A shard whose stamps are far ahead takes the others along in the next attempt. */
+/** A shard whose stamps are far ahead takes the others along in the next attempt. */
     private static CompletableFuture<Long> reserve(
-            Leaders leaders, List<Integer> tables, BitSet shards, long atLeast, int attempts) {
+            Leaders leaders, List<Integer> tables, BitSet shards, long atLeast, long snapshot, int attempts) {
         return Futures.all(shards.stream()
-                        .mapToObj(shard -> leaders.call(new ReserveSnapshot(shard, tables, atLeast)))
+                        .mapToObj(shard -> leaders.call(new ReserveSnapshot(shard, tables, atLeast, snapshot)))
                         .toList())
                 .thenCompose(spans -> {
                     long stamp = spans.stream()
@@ -39,9 +49,12 @@ final class SnapshotStamps {
                         return completedFuture(stamp);
                     }
                     return attempts > 1
-                            ? reserve(leaders, tables, shards, stamp, attempts - 1)
-                            : Futures.refused(
-                                    ErrorCode.BUSY, "The shards have not agreed on a moment for the snapshot yet.");
+                            ? reserve(leaders, tables, shards, stamp, snapshot, attempts - 1)
+                            : notAgreed();
                 });
+    }
+
+private static CompletableFuture<Long> notAgreed() {
+        return Futures.refused(ErrorCode.BUSY, "The shards have not agreed on a moment for the snapshot yet.");
     }
 }

@@ -37,7 +37,7 @@ final class KeptTimes {
         OfFeed kept = byFeed.computeIfAbsent(feed.name(), name -> workOut(feed));
         long history = kept.shorter.getOrDefault(stream.stream(), kept.millis);
         CompactionRules rules =
-                stream.offset() >= 0 ? Keeping.of(catalog, feed.id()).compaction() : null;
+                stream.offset() >= 0 ? Keeping.of(catalog, feed.id()).policy() : null;
         // Beyond its tombstones, a consumer of a compacted topic gets no error, so this is its only warning.
         return rules == null
                 ? history

@@ -131,7 +131,19 @@ public final class ChangeFormat {
         return (int) checksum.getValue();
     }
 
-    /** Moves the window onto the reader's next change, and the reader past it. */
+    /** Returns the producer's timestamp of a change whose first byte and sections are kept apart, or -1. */
+    public static long timestampIn(int flags, byte[] sections, int offset, int length) {
+        if ((flags & TIMESTAMP) == 0) {
+            return -1;
+        }
+        ByteReader in = new ByteReader(sections, offset, length);
+        for (int before = Integer.bitCount(flags & (TIMESTAMP - 1)); before > 0; before--) {
+            in.skip(in.readLength());
+        }
+        return in.readFixed(in.readLength());
+    }
+
+/** Moves the window onto the reader's next change, and the reader past it. */
     public void read(ByteReader in) {
         array = in.array();
         start = in.position();

@@ -268,7 +268,12 @@ public record Feed(
         return partitionsOf(isPinned() ? View.partition(partition) : partition, layouts.get(0), owners);
     }
 
-    /** Returns whether Kafka clients can use this feed. */
+    /** Returns the shards that have any of its partitions. */
+    public List<Integer> shardsOfTables(SlotShards owners) {
+        return List.copyOf(partitionsOf(View.WHOLE_FEED, layout(), owners).keySet());
+    }
+
+/** Returns whether Kafka clients can use this feed. */
     public boolean hasTopic() {
         return prefixes.isEmpty() && !isWithheld;
     }

@@ -52,7 +52,21 @@ public record TopicPolicy(
         }
     }
 
-    /** Returns whether compacted values would expire within a history of so long. */
+    /** Returns whether records go for their age or size, and not only by compaction. */
+    public boolean deletes() {
+        return compaction == null || valueOf("cleanup.policy").orElse("").contains("delete");
+    }
+
+    /** Returns for how long no record may be compacted. */
+    public long uncompactedMillis() {
+        try {
+            return compaction == null ? 0 : Long.parseLong(valueOf("min.compaction.lag.ms").orElse("0"));
+        } catch (NumberFormatException notFromKafka) {
+            return 0;
+        }
+    }
+
+/** Returns whether compacted values would expire within a history of so long. */
     public boolean expiresValuesWithin(TableRetention history, long clusterMillis) {
         return compaction != null
                 && compaction.under(clusterMillis).valueMillis()

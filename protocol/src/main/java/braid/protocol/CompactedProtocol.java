@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Dates;
@@ -10,7 +11,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** The settings of Kafka topics, and the reading of compacted ones. Tags 1750 to 1754. Every request is safe to repeat. */
+/** The settings of Kafka topics, and the reading of compacted ones. Tags 1750 to 1754, and 2150. Every request is safe to repeat. */
 public final class CompactedProtocol implements Vocabulary.Protocol {
 
     @Tag(1750)
@@ -41,4 +42,9 @@ public final class CompactedProtocol implements Vocabulary.Protocol {
     @Tag(1754)
     public record CompactedPage(List<Piece> pieces, long reached, boolean isLast, int recoveries, Dates dates)
             implements Message {}
+
+/** Has the catalog note that a table may have a record without a key, before the first is saved. */
+    @Since(9)
+    @Tag(2150)
+    public record AllowKeyless(int table) implements Request<Done> {}
 }

@@ -81,7 +81,15 @@ public final class CheckedPages {
         return loaded.slice((int) (at - loadedAt), length);
     }
 
-    int heldBytes() {
+    /** Gives up its buffer if that has grown beyond a size. */
+    void shrinkTo(int mostBytes) {
+        if (buffer.length > mostBytes) {
+            buffer = Bytes.EMPTY.array();
+            loaded = Bytes.EMPTY;
+        }
+    }
+
+int heldBytes() {
         return buffer.length;
     }
 

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a file that a {@link ValueFileWriter} has made. It holds one block, and expands its values only if asked for one. */
 final class FileRows extends Rows {
-    /** One of the two compressed parts of a block. */
+    /** A merge has one of these for each file, so none keeps a buffer that a large row has made larger than this. */
+    private static final int KEPT_BYTES = 256 << 10;
+
+/** One of the two compressed parts of a block. */
     private record Part(Codec codec, int length, int rawLength) {
         static Part read(ByteReader header) {
             return new Part(Codec.of(header.readByte()), (int) header.readFixed(Integer.BYTES), (int)
@@ -63,6 +66,9 @@ final class FileRows extends Rows {
     @Override
     void next() {
         if (!keys.hasRemaining()) {
+sections = unlessLarge(sections);
+keyArray = unlessLarge(keyArray);
+keys = Bytes.EMPTY.reader();
             if (nextBlockAt == file.indexAt()) {
                 partition = PartitionIds.END;
                 return;
@@ -91,6 +97,9 @@ final class FileRows extends Rows {
             unexpanded = null;
         }
         out.writeRaw(sections, sectionsOffset, sectionsLength);
+        if (isLarge()) {
+            sections = Bytes.EMPTY.array(); // Such a row is the last of its block.
+        }
     }
 
     @Override
@@ -134,6 +143,10 @@ final class FileRows extends Rows {
         Background.giveWay();
         byte[] into = buffer.length >= part.rawLength ? buffer : new byte[part.rawLength + part.rawLength / 8];
         part.codec.expand(pages.read(at, part.length), into, 0, part.rawLength);
-        return into;
+        pages.shrinkTo(KEPT_BYTES);
+        return into; }
+
+    private static byte[] unlessLarge(byte[] buffer) {
+        return buffer.length > KEPT_BYTES ? Bytes.EMPTY.array() : buffer;
     }
 }

@@ -1,5 +1,6 @@
 package braid.latest;
 
+import braid.latest.ValueFileWriter.Delete;
 import braid.host.Disk;
 import braid.model.ErasedKeys;
 import braid.model.PartitionIds;
@@ -23,7 +24,18 @@ public final class Rewrite {
     private final Horizon horizon;
     private final ErasedKeys erased;
     private final ValueFileWriter writer;
-    private final List<Position> expired = new ArrayList<>();
+    private final GivenUp givenUp = new GivenUp(new ArrayList<>(), new ArrayList<>());
+
+    /** The row before the present one, if it is a delete that goes unless it ends its partition. */
+    private @Nullable Rows lastDelete;
+
+    /**
+     * The rows that went for their age, and not because a later one had replaced them.
+     *
+     * @param expired each partition's last that went because values expire
+     * @param deletes each partition's last delete that went though it was its key's last change
+     */
+    public record GivenUp(List<Position> expired, List<Position> deletes) {}
 
     /**
      * What a rewrite is to make.
@@ -64,38 +76,60 @@ public final class Rewrite {
     /** Does some of the work, and returns whether any is left. */
     public boolean step() throws IOException {
         for (long bytes = 0; rows.hasRow() && bytes < BYTES_A_STEP; rows.next()) {
-            Rows row = ErasedRow.orElse(rows.row(), erased);
+            Rows row = CopiedDelete.ifErased(rows.row(), erased);
             long until = rows.until();
+            settleLastDelete(row.partition);
             if (isOldest && row.stamp <= horizon.valuesThrough()) {
-                onExpired(row);
+                note(row, givenUp.expired);
             } else if (isNeeded(row, until)) {
-                writer.add(row, until, true);
-            } else if (row.isDelete && until == Rows.NEVER && row.stamp > horizon.tombstonesThrough()) {
-                writer.add(row, until, false);
+                writer.add(row, until, Delete.HIDES_VALUES);
+            } else if (row.isDelete && until == Rows.NEVER) {
+                onTombstone(row);
             }
-            bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
+bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
         }
         return rows.hasRow();
     }
 
     /** Makes the file durable, or returns null if no row was needed. */
     public @Nullable ValueFile finish() throws IOException {
-        return writer.finish();
+        settleLastDelete(PartitionIds.END);
+return writer.finish();
     }
 
-    /** Returns each partition's last row that was given up because values expire. */
-    public List<Position> expired() {
-        return expired;
+    /** Call it after {@link #finish}. It names deletes only where Kafka's consumers might have wanted them. */
+    public GivenUp givenUp() {
+        return givenUp;
     }
 
-    private void onExpired(Rows row) {
-        if (!expired.isEmpty() && expired.get(expired.size() - 1).partition() == row.partition) {
-            expired.remove(expired.size() - 1);
+    private void onTombstone(Rows row) throws IOException {
+        if (row.stamp > horizon.tombstonesThrough()) {
+            writer.add(row, Rows.NEVER, Delete.TOMBSTONE);
+        } else if (horizon.keepsEnds()) {
+            lastDelete = CopiedDelete.of(row);
+        } else if (!horizon.equals(Horizon.OF_SNAPSHOTS)) {
+            note(row, givenUp.deletes);
         }
-        expired.add(new Position(row.stamp, row.partition, row.sequence));
     }
 
-    /**
+    private void settleLastDelete(long nextPartition) throws IOException {
+        Rows delete = lastDelete;
+        lastDelete = null;
+        if (delete != null && delete.partition == nextPartition) {
+            note(delete, givenUp.deletes);
+        } else if (delete != null) {
+            writer.add(delete, Rows.NEVER, Delete.LAST_ROW);
+        }
+    }
+
+    private static void note(Rows row, List<Position> lasts) {
+        if (!lasts.isEmpty() && lasts.get(lasts.size() - 1).partition() == row.partition) {
+            lasts.remove(lasts.size() - 1);
+        }
+        lasts.add(new Position(row.stamp, row.partition, row.sequence));
+    }
+
+/**
      * A delete stays for as long as an earlier value of its key may, even if the key has been written again. Its {@linkplain
      * ValueFile#firstDelete stamp} is what has those values erased in time.
      */

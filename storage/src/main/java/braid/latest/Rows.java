@@ -8,6 +8,11 @@ abstract class Rows {
     /** The {@link #until} of a row that no other is known to replace. */
     static final long NEVER = Long.MAX_VALUE;
 
+    /** Copying a {@linkplain #isLarge large} row takes several times its size, so the workers that share a heap take turns at that. */
+    static final Object LARGE_TURN = new Object();
+
+    private static final int LARGE_BYTES = 2 << 20;
+
     /** A file, or a part of the log. */
     interface Source {
         Rows after(long partition, long sequence);
@@ -44,7 +49,11 @@ abstract class Rows {
 
     abstract long heldBytes();
 
-    /** Writes the change as far as the end of its key. */
+    final boolean isLarge() {
+        return sectionsLength >= LARGE_BYTES;
+    }
+
+/** Writes the change as far as the end of its key. */
     final void writeKey(ByteWriter out) {
         out.writeByte(flags);
         out.writeVarint(keyLength);

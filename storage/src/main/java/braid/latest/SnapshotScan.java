@@ -87,7 +87,7 @@ public final class SnapshotScan {
         boolean isPastTheLog = false;
         body.clear();
         for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
-            Rows row = ErasedRow.orElse(rows.row(), erased);
+            Rows row = CopiedDelete.ifErased(rows.row(), erased);
             isPastTheLog = query.isOfLog && row.stamp > point && row.partition + 1 == query.endPartition;
             if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) {
                 break;
@@ -98,18 +98,23 @@ public final class SnapshotScan {
                     && row.stamp <= point
                     && (query.isOfLog || !row.isDelete)
                     && hasPrefix(row, prefixes)) {
-                int start = body.size();
-                row.writeKey(body);
-                row.writeSections(body);
-                piece.add(query.isOfLog ? row.stamp : point, partition, sequence, 1, body.size() - start);
-                bytes += body.size() - start;
+                long stamp = query.isOfLog ? row.stamp : point;
+                if (row.isLarge()) {
+                    synchronized (Rows.LARGE_TURN) {
+                        bytes += copy(row, stamp, piece);
+                        pieces.add(finish(piece));
+                    }
+                    piece = new Piece.Builder(indexBytes);
+                } else {
+                    bytes += copy(row, stamp, piece);
+                }
                 if (body.size() >= PIECE_BYTES) {
                     pieces.add(finish(piece));
                     piece = new Piece.Builder(indexBytes);
                 }
             }
         }
-        if (body.size() > 0) {
+if (body.size() > 0) {
             pieces.add(finish(piece));
         }
         if (isPastTheLog || !rows.hasRow()) {
@@ -132,7 +137,16 @@ public final class SnapshotScan {
         return last;
     }
 
-    private Piece finish(Piece.Builder piece) {
+    /** Adds a row to the present piece, and returns its size. */
+    private int copy(Rows row, long stamp, Piece.Builder piece) {
+        int start = body.size();
+        row.writeKey(body);
+        row.writeSections(body);
+        piece.add(stamp, row.partition, row.sequence, 1, body.size() - start);
+        return body.size() - start;
+    }
+
+private Piece finish(Piece.Builder piece) {
         Piece finished = piece.build(body.view()).compressedForSending();
         body.clear();
         return finished;

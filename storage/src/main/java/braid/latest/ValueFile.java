@@ -1,5 +1,7 @@
 package braid.latest;
 
+import braid.model.Stamps;
+import braid.wire.Since;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param length of its content, without the checksums of its {@link CheckedPages}
  * @param indexAt where its blocks end
- * @param firstDelete the lowest stamp of a delete in it whose key may have earlier values, or {@link Long#MAX_VALUE}
+ * @param firstDelete the lowest stamp of a delete in it whose key may have earlier values, or at which one of its values was replaced, or {@link Long#MAX_VALUE}
  * @param firstTombstone the same for the other deletes, which are there only for Kafka's consumers
  * @param firstStamp the lowest stamp of any row
+ * @param timeLead no producer's timestamp is more milliseconds ahead of its row's stamp; 0 if that is not known
  */
 public record ValueFile(
-        Name name, long length, long indexAt, long rows, long firstDelete, long firstTombstone, long firstStamp) {
+        Name name, long length, long indexAt, long rows, long firstDelete, long firstTombstone, long firstStamp, @Since(9) long timeLead) {
     /**
      * What a file is called.
      *
@@ -59,5 +62,15 @@ public record ValueFile(
     /** Returns its size on the disk. */
     public long bytes() {
         return CheckedPages.storedBytes(length);
+    }
+
+/** Returns a time that no producer's timestamp exceeds in the rows up to a stamp. */
+    public long lastTimestampThrough(long stamp) {
+        return timeLead == 0 ? Long.MAX_VALUE : Math.min(timeLead, Long.MAX_VALUE - Stamps.toMillis(stamp)) + Stamps.toMillis(stamp);
+    }
+
+    /** Returns this as a log of a cluster version can list it. */
+    public ValueFile inVersion(int version) {
+        return version >= 9 ? this : new ValueFile(name, length, indexAt, rows, firstDelete, firstTombstone, firstStamp, 0);
     }
 }

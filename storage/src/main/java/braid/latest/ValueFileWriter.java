@@ -1,5 +1,7 @@
 package braid.latest;
 
+import braid.model.Stamps;
+import braid.model.ChangeFormat;
 import braid.host.Background;
 import braid.host.Disk;
 import braid.wire.ByteWriter;
@@ -32,7 +34,17 @@ final class ValueFileWriter {
     /** An index that gets this long loses every other entry. */
     private static final int MOST_INDEXED_BLOCKS = 2048;
 
-    private record Indexed(long partitionBefore, long sequenceBefore, long offset) {}
+    /** Why a file has a delete, which decides when it is rewritten without it. */
+    enum Delete {
+        /** Its key may have earlier values in this file or another. */
+        HIDES_VALUES,
+        /** Only Kafka's consumers need it. */
+        TOMBSTONE,
+        /** It stays until its partition has a later row. */
+        LAST_ROW
+    }
+
+private record Indexed(long partitionBefore, long sequenceBefore, long offset) {}
 
     private final ValueFile.Name name;
     private final UnfinishedFile file;
@@ -48,6 +60,7 @@ final class ValueFileWriter {
     private long firstDelete = Long.MAX_VALUE;
     private long firstTombstone = Long.MAX_VALUE;
     private long firstStamp = Long.MAX_VALUE;
+private long timeLead = 1;
 
     private long partition;
     private long sequence;
@@ -59,9 +72,19 @@ final class ValueFileWriter {
         unwritten.writeByte(VERSION);
     }
 
-    /** A delete that {@code hidesValues} may have earlier values of its key in this file or another. */
-    void add(Rows row, long until, boolean hidesValues) throws IOException {
-        if (keys.size() == 0) {
+    /** Adds a row. The reason counts only if it is a delete. */
+    void add(Rows row, long until, Delete reason) throws IOException {
+        if (row.isLarge()) {
+            synchronized (Rows.LARGE_TURN) {
+                copy(row, until, reason);
+            }
+        } else {
+            copy(row, until, reason);
+        }
+    }
+
+    private void copy(Rows row, long until, Delete reason) throws IOException {
+if (keys.size() == 0) {
             beginBlock();
         }
         keys.writeVarint(row.partition - partition);
@@ -75,9 +98,11 @@ final class ValueFileWriter {
         sequence = row.sequence;
         stamp = row.stamp;
         rows++;
-        firstDelete = row.isDelete && hidesValues ? Math.min(firstDelete, stamp) : firstDelete;
-        firstTombstone = row.isDelete && !hidesValues ? Math.min(firstTombstone, stamp) : firstTombstone;
+        firstDelete = Math.min(firstDelete, row.isDelete && reason == Delete.HIDES_VALUES ? stamp : until);
+        firstTombstone = row.isDelete && reason == Delete.TOMBSTONE ? Math.min(firstTombstone, stamp) : firstTombstone;
         firstStamp = Math.min(firstStamp, stamp);
+long timestamp = ChangeFormat.timestampIn(row.flags, sections.view().array(), sections.size() - row.sectionsLength, row.sectionsLength);
+        timeLead = Math.max(timeLead, Math.max(0, timestamp) - Stamps.toMillis(stamp));
         if (keys.size() + sections.size() >= BLOCK_BYTES) {
             endBlock();
         }
@@ -100,7 +125,7 @@ final class ValueFileWriter {
         }
         write(unwritten.size());
         file.finish();
-        return new ValueFile(name, written, indexAt, rows, firstDelete, firstTombstone, firstStamp);
+        return new ValueFile(name, written, indexAt, rows, firstDelete, firstTombstone, firstStamp, timeLead);
     }
 
     private long length() {
@@ -129,14 +154,21 @@ final class ValueFileWriter {
         unwritten.writeFixed(sequence, SEQUENCE_BYTES);
         Bytes smallKeys = compressAndDescribe(keys);
         Bytes smallSections = compressAndDescribe(sections);
-        unwritten.writeRaw(smallKeys);
-        unwritten.writeRaw(smallSections);
-        if (unwritten.size() >= BYTES_A_WRITE) {
-            write(unwritten.size() - unwritten.size() % CheckedPages.PAGE_BYTES);
+        append(smallKeys);
+        append(smallSections);
+    }
+
+    /** It takes a slice at a time, so that a large row grows no buffer. */
+    private void append(Bytes part) throws IOException {
+        for (int at = 0; at < part.length(); at += BYTES_A_WRITE) {
+            unwritten.writeRaw(part.slice(at, Math.min(BYTES_A_WRITE, part.length() - at)));
+            if (unwritten.size() >= BYTES_A_WRITE) {
+                write(unwritten.size() - unwritten.size() % CheckedPages.PAGE_BYTES);
+            }
         }
     }
 
-    private Bytes compressAndDescribe(ByteWriter part) {
+private Bytes compressAndDescribe(ByteWriter part) {
         Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());

@@ -1,5 +1,6 @@
 package braid.latest;
 
+import java.util.Base64;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,6 +162,25 @@ final class SnapshotScanTest {
     }
 
     @Test
+    void aMergeHoldsNoLargeValueOfTheFilesThatItHasLeft() throws IOException {
+        Random random = new Random(1);
+        byte[] noise = new byte[700_000];
+        for (stamp = 1; stamp <= 8; stamp++) {
+            for (int partition = 0; partition < 2; partition++) {
+                random.nextBytes(noise);
+                write(partition, "key-" + stamp, Base64.getEncoder().encodeToString(noise));
+            }
+            flush();
+        }
+
+        ResolvedRows rows = new ResolvedRows(FileRows.of(disk, files), keys, 0, 0, PartitionIds.END);
+        for (; rows.hasRow(); rows.next()) {
+            rows.row().writeSections(new ByteWriter());
+            assertThat(rows.heldBytes()).isLessThan(4L * noise.length);
+        }
+    }
+
+@Test
     void aFlippedBitIsNeverServed() throws IOException {
         stamp = 1;
         write(0, "ada", "1");

@@ -143,7 +143,16 @@ public final class Offsets {
                                 .readCompacted(request.position())));
     }
 
-    private CompletableFuture<CompactedPage> readCompacted(long position) {
+    /** Finds out whether a partition has a record within its retention that only the latest values can give. */
+    public static CompletableFuture<Boolean> hasCompactedRecords(NodeContext context, Feed topic, int partition) {
+        return context.leaders().acrossMoves(map -> {
+            ValueLog log = ValueLog.of(context, map, topic, partition);
+            return log == null ? completedFuture(false) : trimmedThrough(new StreamCounts(context.leaders(), map, topic, partition))
+                    .thenCompose(log::hasLastingRows);
+        });
+    }
+
+private CompletableFuture<CompactedPage> readCompacted(long position) {
         ValueLog log = values;
         if (log == null) {
             return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
@@ -151,6 +160,7 @@ public final class Offsets {
         List<Recovery> recoveries = List.copyOf(context.catalog().recoveries());
         return gapsInHistory(recoveries)
                 .thenCompose(none -> trimmedThrough())
+                .thenCompose(trimmed -> log.requireCompacted(context.catalog(), context.clock().millis(), position, trimmed, () -> lastingEarliest(0).thenApply(Point::isTrimmedBySize)).thenApply(due -> trimmed))
                 .thenCompose(trimmed -> log.read(position, trimmed).thenCompose(rows -> {
                     Position reached = rows.reached();
                     return (reached == null ? counts.through(trimmed) : completedFuture(reached.sequence()))
@@ -221,7 +231,8 @@ public final class Offsets {
                         request.position().stamp(),
                         first,
                         last)));
-            case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
+            case PAST_FORGOTTEN -> pastForgotten(request.given());
+case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
         return found.thenCombine(numbering, (point, known) -> {
@@ -281,8 +292,9 @@ public final class Offsets {
         return log == null
                 ? ofHistory.get()
                 : trimmedThrough()
-                        .thenCompose(trimmed -> log.start(trimmed, isLasting))
-                        .thenApply(start -> new Point(start, Stamps.NONE));
+                        .thenCompose(trimmed -> log.keeping().standsInFor(trimmed)
+                                ? log.start(trimmed, isLasting).thenApply(start -> new Point(start, Stamps.NONE))
+                                : ofHistory.get());
     }
 
     private CompletableFuture<Point> earliest() {
@@ -303,13 +315,15 @@ public final class Offsets {
     }
 
     private CompletableFuture<Long> trimmedThrough() {
-        return counts.each(
-                        map,
-                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
-                .thenApply(stamps -> stamps.reduce(historyAfter, Math::max));
+        return trimmedThrough(counts).thenApply(stamp -> Math.max(historyAfter, stamp));
     }
 
-    private CompletableFuture<Point> trimmed() {
+    private static CompletableFuture<Long> trimmedThrough(StreamCounts counts) {
+        return counts.each(counts.map(), (shard, set) -> counts.leaders().call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+                .thenApply(stamps -> stamps.reduce(Stamps.NONE, Math::max));
+    }
+
+private CompletableFuture<Point> trimmed() {
         Map<Integer, Long> last = new TreeMap<>();
         return counts.each(
                         map,
@@ -420,7 +434,7 @@ public final class Offsets {
         return ShardDates.of(context, counts.partitionsIn(map).keySet())
                 .thenCompose(byShard -> {
                     long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
-                    return (isStrict ? from(due, first, last) : completedFuture(first))
+                    return (isStrict ? requireNoneInValues(millis, first).thenCompose(none -> from(due, first, last)) : completedFuture(first))
                             .thenCompose(kept -> counts.each(map.above(first.stamp()), (shard, set) -> {
                                 Dates dates = requireNonNull(byShard.get(shard));
                                 long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
@@ -443,7 +457,32 @@ public final class Offsets {
                         stamp <= last.stamp() ? at(stamp - 1) : completedFuture(new Point(Offset.NONE, last.stamp())));
     }
 
-    private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {
+    /** A producer's timestamp can lie after its record's saving, so the time of the trim does not rule the values out. */
+    private CompletableFuture<Void> requireNoneInValues(long millis, Point first) {
+        ValueLog log = values;
+        return log == null || !log.keeping().standsInFor(first.stamp())
+                ? completedFuture(null)
+                : log.describe(first.stamp(), context.catalog()).thenAccept(facts -> {
+                    if (facts.lastTimestamp() >= millis) {
+                        throw new BraidException(ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
+                    }
+                });
+    }
+
+    private CompletableFuture<Point> pastForgotten(long sinceMillis) {
+        ValueLog log = values;
+        return log == null
+                ? completedFuture(new Point(0, Stamps.NONE))
+                : trimmedThrough()
+                        .thenCompose(trimmed -> log.describe(trimmed, context.catalog()))
+                        .thenApply(facts -> {
+                            Position last = facts.forgotten();
+                            boolean isMissed = last != null && context.catalog().dates().millisOf(last.stamp()) >= sinceMillis;
+                            return new Point(isMissed ? requireNonNull(last).sequence() : 0, Stamps.NONE);
+                        });
+    }
+
+private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {
         return sinceTheLastShift && dates.isToCome(millis, context.clock().millis())
                 ? dates.presentStampAt(millis)
                 : dates.firstStampAt(millis, context.clock().latestMillis());

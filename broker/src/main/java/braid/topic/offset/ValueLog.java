@@ -1,5 +1,13 @@
 package braid.topic.offset;
 
+import braid.catalog.GivenSettings;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.link.Futures;
+import java.util.function.Supplier;
+import braid.catalog.Catalog;
+import braid.compaction.CompactionProtocol.ValueLogFacts;
+import braid.compaction.CompactionProtocol.DescribeValueLog;
 import braid.catalog.Keeping;
 import braid.compaction.CompactionProtocol.FindLastValue;
 import braid.compaction.CompactionProtocol.FindValueStart;
@@ -20,14 +28,13 @@ import org.jspecify.annotations.Nullable;
  * The part of a compacted topic's partition that comes before its history. The shard that has the partition now has all of it,
  * among its latest values. The table is pinned, so a position is a sequence number.
  */
-record ValueLog(Leaders leaders, int shard, long partition) {
+record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
 
-    /** Returns null unless the feed's topic is compacted. */
+    /** Returns null unless the feed's topic may have compacted records. */
     static @Nullable ValueLog of(NodeContext context, ShardMap map, Feed feed, int partition) {
         return Keeping.isCompacted(context.catalog(), feed)
                 ? new ValueLog(
-                        context.leaders(),
-                        map.now().shardAt(feed.tables().get(0).slotOf(partition)),
+                        context.leaders(), Keeping.of(context.catalog(), feed.id()), map.now().shardAt(feed.tables().get(0).slotOf(partition)),
                         PartitionIds.of(feed.id(), partition))
                 : null;
     }
@@ -45,7 +52,41 @@ record ValueLog(Leaders leaders, int shard, long partition) {
         return leaders.call(new FindLastValue(shard, partition, stamp)).thenApply(ValueSequence::sequence);
     }
 
-    CompletableFuture<SnapshotRows> read(long position, long trimmedThrough) {
+    /** Before the cluster has version 9, any timestamp may be there, and no delete is known to be gone. */
+    CompletableFuture<ValueLogFacts> describe(long trimmedThrough, Catalog catalog) {
+        if (trimmedThrough == Stamps.NONE || !Keeping.hasAllFields(catalog)) {
+            return CompletableFuture.completedFuture(new ValueLogFacts(trimmedThrough == Stamps.NONE ? -1 : Long.MAX_VALUE, null));
+        }
+        return leaders.call(new DescribeValueLog(shard, partition, trimmedThrough));
+    }
+
+/** Finds out whether it has a row that is within the topic's retention. */
+    CompletableFuture<Boolean> hasLastingRows(long trimmedThrough) {
+        return trimmedThrough == Stamps.NONE || !keeping.standsInFor(trimmedThrough)
+                ? CompletableFuture.completedFuture(false)
+                : start(trimmedThrough, true).thenCombine(positionAt(trimmedThrough), (start, last) -> last > start);
+    }
+
+    /** Refuses unless the history is gone because it was due to be compacted. A size limit does not wait for {@code min.compaction.lag.ms}. */
+    CompletableFuture<Void> requireCompacted(
+            Catalog catalog, long nowMillis, long position, long trimmedThrough, Supplier<CompletableFuture<Boolean>> isTrimmedBySize) {
+        if (!keeping.standsInFor(trimmedThrough)) {
+            return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
+        }
+        long lag = GivenSettings.policyOf(catalog, keeping.table()).uncompactedMillis();
+        boolean isYoung = lag > 0 && trimmedThrough != Stamps.NONE && nowMillis - catalog.dates().millisOf(trimmedThrough) < lag;
+        return (isYoung ? isTrimmedBySize.get() : CompletableFuture.completedFuture(false)).thenAccept(isEarly -> {
+            if (isEarly) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_EXPIRED,
+                        ("Cannot read from offset %d: a size limit has removed records up to %s, within min.compaction.lag.ms. Each key's last"
+                                + " record is kept. To go on with those, lower that setting, or wait until it has passed.")
+                                .formatted(position, catalog.dates().timeOf(trimmedThrough)));
+            }
+        });
+    }
+
+CompletableFuture<SnapshotRows> read(long position, long trimmedThrough) {
         return leaders.call(new ReadValueLog(shard, new Position(trimmedThrough, partition, position)));
     }
 }

@@ -72,10 +72,12 @@ public final class Definitions {
         ids.start(shards);
         catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
         catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
-        new TopicRules(context.leaders(), catalog, editor).start();
+        TopicEditor topicEditor = new TopicEditor(context, catalog, editor);
+new TopicRules(context.leaders(), catalog, editor, topicEditor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
-        new TopicEditor(context, catalog, editor).start();
-        KeepingEditor.start(context.dispatcher(), catalog, editor);
+        topicEditor.start();
+        new KeepingEditor(context, editor).start();
+new CompactionEndings(context, editor).start();
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -163,12 +165,9 @@ public final class Definitions {
 
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
-        TableEditor.setPolicy(
-                draft, table, new Keeping(table.id(), false, 0, 0, 0, null), request.policy(), request.ticket());
-        if (request.keepsLatest() && request.policy().compaction() == null) {
-            draft.put(Keeping.KIND, table.id(), new Keeping(table.id(), true, request.ticket(), 0, 0, null));
-        }
-        return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
+        TableEditor.setPolicy(draft, table, request.policy());
+        KeepingEditor.create(draft, catalog, table.id(), request);
+return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 
     private Feed withheldIfApart(Feed feed, boolean mayBeApart) {

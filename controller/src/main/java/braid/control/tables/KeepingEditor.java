@@ -1,5 +1,18 @@
 package braid.control.tables;
 
+import braid.model.Stamps;
+import braid.shard.ShardProtocol.Close;
+import braid.link.LinkProtocol.Done;
+import braid.protocol.AdminProtocol.CreateTable;
+import braid.protocol.CompactedProtocol.AllowKeyless;
+import braid.compaction.CompactionProtocol.FlushedValues;
+import braid.compaction.CompactionProtocol.FlushValues;
+import java.util.function.UnaryOperator;
+import braid.model.Partitioner;
+import braid.link.Futures;
+import java.util.concurrent.CompletableFuture;
+import braid.catalog.KeyFacts;
+import braid.peer.NodeContext;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.link.Dispatcher;
@@ -15,64 +28,127 @@ import braid.protocol.TableProtocol.SetKeeping;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Records which tables keep their latest values. The shards' leaders follow the catalog by themselves. */
+/**
+ * Records which tables keep their latest values. The shards' leaders follow the catalog by themselves. No setting deletes values
+ * before their time: only an operator who gives them up does.
+ */
 final class KeepingEditor {
-    private KeepingEditor() {}
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final Editor editor;
 
-    static void start(Dispatcher dispatcher, Catalog catalog, Editor editor) {
+    KeepingEditor(NodeContext context, Editor editor) {
+        this.context = context;
+        this.catalog = context.catalog();
+        this.editor = editor;
+    }
+
+    void start() {
         // While the catalog is down, this node's copy will do.
-        dispatcher.serve(
+        context.dispatcher().serve(
                 ListKeptTables.class,
                 (link, list) -> catalog.refresh()
                         .handle((fresh, behind) -> new KeptTables(list.among().stream()
-                                .filter(name -> isKept(catalog.feed(name), catalog))
+                                .filter(name -> isKept(catalog.feed(name)))
                                 .toList())));
-        editor.serve(
-                SetKeeping.class,
-                request -> editor.order(
-                        "the values of table '" + request.table() + "'",
-                        request.ticket(),
-                        draft -> set(draft, request, catalog)));
+        editor.serve(SetKeeping.class, request -> request.latest() && request.complete() && Keeping.hasAllFields(catalog)
+                ? accept(request)
+                : order(request, before -> set(before, request)));
+        editor.serve(AllowKeyless.class, request -> editor.edit(draft -> {
+            Keeping before = Keeping.of(catalog, request.table());
+            put(draft, before, before.with(before.keyFacts().withKeyless()));
+        }));
     }
 
-    /** Makes a table's topic a compacted one, or with null gives up its latest values. */
-    static void compact(Draft draft, Keeping before, @Nullable CompactionRules rules, long ticket) {
-        int table = before.table();
-        if (!Objects.equals(rules, before.compaction())) {
-            draft.put(
-                    Keeping.KIND,
-                    table,
-                    rules == null
-                            ? new Keeping(table, false, ticket, ticket, 0, null)
-                            : new Keeping(table, true, ticket, before.discarded(), before.accepted(), rules));
+    /** Gives a new table the record that it asks for, if any. */
+    static void create(Draft draft, Catalog catalog, int table, CreateTable request) {
+        CompactionRules rules = request.policy().compaction();
+        if (rules != null || request.keepsLatest()) {
+            Keeping kept = Keeping.none(table).keptUnder(rules, request.keepsLatest(), request.ticket());
+            draft.put(Keeping.KIND, table, Keeping.hasAllFields(catalog) ? kept.with(KeyFacts.ofNewTable(catalog)) : kept);
         }
     }
 
-    private static boolean isKept(@Nullable Feed own, Catalog catalog) {
+    /** Makes a table's topic a compacted one, or with null ends that. {@link CompactionEndings} sees to the rest. */
+    static void compact(Draft draft, Keeping before, @Nullable CompactionRules rules, long ticket) {
+        if (!Objects.equals(rules, before.policy())) {
+            Keeping after = before.keptUnder(rules == null ? before.compaction() : rules, before.isForSnapshots(), ticket);
+            put(draft, before, rules == null ? after.endedAt(Keeping.UNSETTLED) : after);
+        }
+    }
+
+    /** Notes among how many partitions a pinned table's keys are placed from now on, or that they have {@linkplain KeyFacts#MOVED moved}. */
+    static void notePlacing(Draft draft, Catalog catalog, int table, int partitions) {
+        Keeping before = Keeping.of(catalog, table);
+        if (Keeping.hasAllFields(catalog) || (partitions == KeyFacts.MOVED && before.latest())) {
+            put(draft, before, before.with(before.keyFacts().placedAmong(partitions)));
+        }
+    }
+
+    /**
+     * Only a flush finds what is missing, and the acceptance covers only what has been found before it. One that makes a compacted topic
+     * readable again after a loss says nothing of how long its values are wanted, and lets its consumers have what is left.
+     */
+    private CompletableFuture<Done> accept(SetKeeping request) {
+        return order(request, before -> before.latest() ? before : held(before, request))
+                .thenCompose(kept -> context.leaders().acrossMoves(map -> {
+                    Feed own = tableOf(request);
+Keeping now = Keeping.of(catalog, own.id());
+    boolean isExact = now.isForSnapshots() && !now.keyFacts().needsVouching(own) && now.keyFacts().vouchedBy() != request.ticket();
+                    return Futures.all(own.shardsOfTables(map.now()).stream()
+                            .map(shard -> context.leaders().call(new Close(shard, Stamps.NONE))
+    .thenCompose(closed -> context.leaders().call(new FlushValues(shard, own.id(), closed.stamp(), isExact))))
+                            .toList());
+                }))
+                .thenCompose(shards -> order(request, before -> {
+                    if (before.accepted() == request.ticket() || before.keyFacts().vouchedBy() == request.ticket()) {
+                        return before;
+                    }
+                    boolean hasLoss = shards.stream().anyMatch(FlushedValues::hasLoss);
+                    // That refusal comes first, so the operator has not been told of any gap.
+                    return before.keyFacts().needsVouching(tableOf(request)) && (before.isForSnapshots() || !hasLoss)
+                            ? held(before, request).with(before.keyFacts().vouchedBy(request.ticket()))
+                            : (hasLoss ? before : held(before, request)).acceptedBy(request.ticket());
+                }));
+    }
+
+/** Before the cluster has version 9, the values of a compacted topic cannot be held, but its loss can be accepted. */
+    private static Keeping set(Keeping before, SetKeeping request) {
+        if (!request.latest()) {
+            return before.discardedBy(request.ticket());
+        }
+        return request.complete() ? (before.latest() ? before : held(before, request)).acceptedBy(request.ticket()) : held(before, request);
+    }
+
+    private static Keeping held(Keeping before, SetKeeping request) {
+        return before.isForSnapshots() ? before : before.keptUnder(before.compaction(), true, request.ticket()).endedAt(before.compactedThrough());
+    }
+
+    
+
+private CompletableFuture<Done> order(SetKeeping request, UnaryOperator<Keeping> change) {
+        return editor.order("the values of table '" + request.table() + "'", request.ticket(), draft -> {
+            Keeping before = Keeping.of(catalog, tableOf(request).id());
+            put(draft, before, change.apply(before));
+        });
+    }
+
+    private static void put(Draft draft, Keeping before, Keeping after) {
+        if (!after.equals(before)) {
+            draft.put(Keeping.KIND, after.table(), after);
+        }
+    }
+
+    private boolean isKept(@Nullable Feed own) {
         return own != null && Keeping.of(catalog, own.id()).latest();
     }
 
-    private static void set(Draft draft, SetKeeping request, Catalog catalog) {
+    private Feed tableOf(SetKeeping request) {
         Feed own = catalog.feed(request.table());
         if (own == null || !own.isTable()) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "There is no table named '" + request.table() + "'. See 'braid table list'.");
         }
-        Keeping before = Keeping.of(catalog, own.id());
-        long ticket = request.ticket();
-        if (!request.latest()) {
-            draft.put(Keeping.KIND, own.id(), new Keeping(own.id(), false, ticket, ticket, 0, null));
-        } else if (!before.latest() || request.complete()) {
-            draft.put(
-                    Keeping.KIND,
-                    own.id(),
-                    new Keeping(
-                            own.id(),
-                            true,
-                            ticket,
-                            before.discarded(),
-                            request.complete() ? ticket : 0,
-                            before.compaction()));
-        }
+        return own;
     }
 }

@@ -98,11 +98,11 @@ final class TableEditor {
                         }));
     }
 
-    /** Gives a policy to a table that has no retention or settings of its own in a draft. */
-    static void setPolicy(Draft draft, Feed table, Keeping keeping, TopicPolicy policy, long ticket) {
+    /** Gives a policy's retention and settings to a table that has none of its own in a draft. */
+    static void setPolicy(Draft draft, Feed table, TopicPolicy policy) {
         policy.checked().requireFitting(table);
         setRetention(draft, table, policy.retention());
-        KeepingEditor.compact(draft, keeping, policy.compaction(), ticket);
+        
         if (!policy.given().isEmpty()) {
             draft.put(GivenSettings.KIND, table.id(), new GivenSettings(policy.given()));
         }
@@ -182,7 +182,8 @@ final class TableEditor {
     private void replacePolicy(Draft draft, Feed table, TopicPolicy policy, long ticket) {
         removeRecord(draft, RetentionRules.OF_TABLE, table);
         removeRecord(draft, GivenSettings.KIND, table);
-        setPolicy(draft, table, Keeping.of(catalog, table.id()), policy, ticket);
+        setPolicy(draft, table, policy);
+KeepingEditor.compact(draft, Keeping.of(catalog, table.id()), policy.compaction(), ticket);
     }
 
     private CompletableFuture<TableDrop> previewDrop(Feed table) {

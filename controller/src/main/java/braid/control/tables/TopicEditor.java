@@ -71,14 +71,10 @@ final class TopicEditor {
             return completedFuture(new Done());
         }
         CompletableFuture<Boolean> isEmpty = guardsNoKey(topic)
-                ? completedFuture(false)
-                : lowestOf(
-                                topic.kafkaPartitions(),
-                                (partition, unused) -> find(new FindOffset(topic.id(), partition, Goal.LATEST, 0))
-                                        .thenApply(end -> -end.changes()))
-                        .thenApply(most -> most == 0);
+                ? Futures.within(context.loop(), PATIENCE_MICROS, isEmpty(topic).exceptionally(unknown -> false), false)
+                : isEmpty(topic);
         return isEmpty.thenCompose(empty -> editor.edit(draft -> {
-            Feed now = pinnedTable(request.table(), request.identity());
+Feed now = pinnedTable(request.table(), request.identity());
             require(
                     empty || guardsNoKey(now),
                     "More partitions would send the keys of topic %s to other partitions, so their records could be read out of order."
@@ -87,8 +83,20 @@ final class TopicEditor {
             TableRoom.checkPartitions(catalog, request.partitions() - now.kafkaPartitions());
             if (!request.preview() && request.partitions() > now.kafkaPartitions()) {
                 grow(draft, now.tables().get(0), request.partitions());
+if (empty) {
+                    KeepingEditor.notePlacing(draft, catalog, now.id(), request.partitions());
+                }
             }
         }));
+    }
+
+    /** Finds out whether a pinned table has never had a record. */
+    CompletableFuture<Boolean> isEmpty(Feed topic) {
+        return lowestOf(
+                        topic.kafkaPartitions(),
+                        (partition, unused) -> find(new FindOffset(topic.id(), partition, Goal.LATEST, 0))
+                                .thenApply(end -> -end.changes()))
+                .thenApply(most -> most == 0);
     }
 
     /** The keys of a table with one partition are not looked at. */
@@ -97,7 +105,7 @@ final class TopicEditor {
                 || (topic.kafkaPartitions() > 1 && KeyRule.of(Partitioner.AUTO).equals(topic.keyRule()));
     }
 
-    private void grow(Draft draft, Table table, int partitions) {
+private void grow(Draft draft, Table table, int partitions) {
         if (catalog.get(DeletedRecords.KIND, table.id()) != null) {
             draft.put(
                     DeletedRecords.KIND,
@@ -105,7 +113,7 @@ final class TopicEditor {
                     DeletedRecords.of(catalog, table.id()).withoutStamp());
         }
         TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
-        if (policy.retention().limitsSize() && policy.valueOf("retention.bytes").isPresent()) {
+        if (policy.retention().limitsSize() && policy.deletes() && policy.valueOf("retention.bytes").isPresent()) {
             // Kafka's limit is for each partition.
             long each = Math.min(
                     Math.max(1, policy.retention().bytes() / table.partitions()), Long.MAX_VALUE / 2 / partitions);
@@ -127,14 +135,8 @@ final class TopicEditor {
 
     private CompletableFuture<Done> delete(DeleteRecords request) {
         Feed topic = pinnedTable(request.table(), request.identity());
-        CompactionRules compaction = Keeping.of(catalog, topic.id()).compaction();
-        require(
-                compaction == null
-                        || GivenSettings.policyOf(catalog, topic.id())
-                                .valueOf("cleanup.policy")
-                                .orElse("")
-                                .contains("delete"),
-                "Topic %s has cleanup.policy=compact. Delete its keys with tombstones, or give it compact,delete.",
+        require(GivenSettings.policyOf(catalog, topic.id()).deletes(),
+"Topic %s has cleanup.policy=compact. Delete its keys with tombstones, or give it compact,delete.",
                 topic.name());
         long[] offsets = new long[topic.kafkaPartitions()];
         for (NewStart start : request.starts()) {

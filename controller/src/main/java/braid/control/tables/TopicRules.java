@@ -1,5 +1,7 @@
 package braid.control.tables;
 
+import braid.catalog.KeyFacts;
+import java.util.function.BiFunction;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -34,8 +36,10 @@ final class TopicRules {
     private final Leaders leaders;
     private final CatalogCopy catalog;
     private final Editor editor;
+private final TopicEditor topics;
 
-    TopicRules(Leaders leaders, CatalogCopy catalog, Editor editor) {
+    TopicRules(Leaders leaders, CatalogCopy catalog, Editor editor, TopicEditor topics) {
+this.topics = topics;
         this.leaders = leaders;
         this.catalog = catalog;
         this.editor = editor;
@@ -52,7 +56,7 @@ final class TopicRules {
     void start() {
         editor.serve(
                 SetPartitioner.class,
-                request -> order(request.ticket(), request.table(), feed -> setting(feed, request.partitioner())));
+                this::setPartitioner);
         editor.serve(
                 AllowUnaligned.class,
                 request -> order(
@@ -75,7 +79,31 @@ final class TopicRules {
         editor.serve(ProposePartitioner.class, this::narrow);
     }
 
-    /** A table that learns its partitioner already keeps what it has learnt, or its keys could be split. */
+    private CompletableFuture<Created> setPartitioner(SetPartitioner request) {
+        Feed seen = catalog.feed(request.table());
+        CompletableFuture<Boolean> isEmpty = seen != null && movesKeys(seen, setting(seen, request.partitioner()))
+                ? topics.isEmpty(seen)
+                : completedFuture(false);
+        return isEmpty.thenCompose(empty -> order(request.ticket(), request.table(), (draft, table) -> {
+            Feed changed = setting(table, request.partitioner());
+            if (!empty && movesKeys(table, changed)) {
+                KeepingEditor.notePlacing(draft, catalog, table.id(), KeyFacts.MOVED);
+            }
+            return changed;
+        }));
+    }
+
+    /** Returns whether a new rule may send a saved key to another partition. Under {@code any} that is up to the producers. */
+    private static boolean movesKeys(Feed before, Feed after) {
+        KeyRule was = before.keyRule();
+        KeyRule now = after.keyRule();
+        return before.isPinned()
+                && before.kafkaPartitions() > 1
+                && now != null
+                && (was == null || !was.candidates().containsAll(now.candidates()));
+    }
+
+/** A table that learns its partitioner already keeps what it has learnt, or its keys could be split. */
     private static Feed setting(Feed table, Partitioner partitioner) {
         Feed declared = declaring(table, partitioner);
         KeyRule rule = table.keyRule();
@@ -89,13 +117,17 @@ final class TopicRules {
     }
 
     private CompletableFuture<Created> order(long ticket, String name, UnaryOperator<Feed> change) {
+        return order(ticket, name, (draft, feed) -> change.apply(feed));
+    }
+
+    private CompletableFuture<Created> order(long ticket, String name, BiFunction<Draft, Feed, Feed> change) {
         return editor.decide(draft -> {
             Feed feed = catalog.feed(name);
             if (feed == null) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND, "There is no table or feed named '" + name + "'. See 'braid feed list'.");
             }
-            Feed changed = change.apply(feed);
+            Feed changed = change.apply(draft, feed);
             store(draft, feed, changed);
             editor.orders().confirm(draft, RequestOrdering.feed(name), ticket);
             return new Created(changed);

@@ -191,7 +191,7 @@ public final class CatalogLines {
 
     private static Stream<String> linesOf(Keeping keeping) {
         return Stream.of(
-                keeping.compaction() != null ? "compaction" : keeping.latest() ? "keep latest" : "keep changes");
+  keeping.policy() != null ? "compaction" : "", keeping.isForSnapshots() ? "keep latest" : "", !keeping.latest() && keeping.discarded() != 0 ? "keep changes" : "").filter(line -> !line.isEmpty());
     }
 
     private static Stream<String> linesOf(Erasure erasure) {

@@ -55,7 +55,7 @@ public final class FrontendContext {
     private final Confirmations confirmations;
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
-    private volatile Set<Integer> compacted = Set.of();
+    private volatile Map<Integer, Keeping> kept = Map.of();
     private volatile Map<Integer, KafkaFormat> formats = Map.of();
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
@@ -203,9 +203,14 @@ public final class FrontendContext {
         return formats.getOrDefault(feed.id(), feed.kafkaFormat());
     }
 
-    /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
+    /** Returns whether a feed's Kafka topic has compacted records, as far as the node has heard. */
     public boolean isCompacted(Feed feed) {
-        return compacted.contains(feed.id());
+        return keepingOf(feed).compaction() != null; }
+
+    /** Returns what a table keeps beyond its history, as far as the node has heard. */
+    public Keeping keepingOf(Feed feed) {
+        Keeping known = kept.get(feed.id());
+        return known == null ? Keeping.none(feed.id()) : known;
     }
 
     /** Returns the offset below which a Kafka partition's records are deleted, as far as the node has heard. */
@@ -305,7 +310,7 @@ public final class FrontendContext {
 
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
-        compacted = Keeping.followCompacted(catalog);
+        kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();

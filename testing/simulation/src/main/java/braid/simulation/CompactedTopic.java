@@ -1,5 +1,10 @@
 package braid.simulation;
 
+import braid.model.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import braid.protocol.CompactedProtocol.ReadPolicy;
+import braid.protocol.CompactedProtocol.ChangePolicy;
+import braid.simulation.CompactedLog.Era;
 import static braid.model.CompactionRules.FOR_EVER;
 import static braid.model.Invariants.check;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -49,7 +54,10 @@ public final class CompactedTopic implements Readers {
     private static final int BURST = 20;
     private static final int BATCH_RECORDS = 8;
     private static final long NO_PRODUCER = -1;
-    private static final int MOST_CONSUMERS = 8;
+    /** A trim that was decided by earlier settings is carried out within this time. */
+    private static final long LAST_TRIM_MILLIS = 3_000;
+
+private static final int MOST_CONSUMERS = 8;
     private static final int MOST_PARTITIONS = 12;
 
     public final Feed feed;
@@ -67,11 +75,12 @@ public final class CompactedTopic implements Readers {
     private final int[] firstOfProducer = new int[MOST_PARTITIONS];
 
     private long producer;
-    private final Supplier<CompactedLog> newModel;
+    private final List<Era> eras = new ArrayList<>();
+private boolean isChangingSettings;
     private int changesUnderWay;
     private boolean settled;
 
-    /** Without rules the topic is not compacted, and its retention must outlast the run. */
+    /** Without rules the topic is not compacted. */
     public CompactedTopic(
             SimCluster cluster, int partitions, TableRetention retention, @Nullable CompactionRules rules) {
         this.cluster = cluster;
@@ -81,30 +90,86 @@ public final class CompactedTopic implements Readers {
         this.sent = new int[MOST_PARTITIONS];
         this.feed = cluster.world.await(cluster.operator
                 .admin()
-                .keeping(new TopicPolicy(
-                        retention,
-                        rules,
-                        List.of(new TopicPolicy.Setting(
-                                "cleanup.policy", rules == null ? "delete" : "compact,delete"))))
+                .keeping(policyOf(retention, rules))
                 .createPinnedTable(NAME, partitions, Partitioner.ANY));
         this.producer =
                 cluster.world.await(cluster.operator.call(new NewProducer())).id();
-        boolean limitsSize = retention.limitsSize() || cluster.plan.policy().retentionBytes() > 0;
-        this.newModel = () -> new CompactedLog(
-                rules == null ? new CompactionRules(FOR_EVER, FOR_EVER) : rules, limitsSize ? 0 : retention.millis());
-        addModels(partitions);
+        beginEra(retention, rules);
+addModels(partitions);
     }
 
     public static CompactedTopic random(SimCluster cluster, Consumer<String> log) {
-        TableRetention retention =
-                new TableRetention(cluster.pick(List.of(300, 1_500)), cluster.pick(List.of(0, 0, 2_000)));
-        CompactionRules rules = new CompactionRules(
-                cluster.pick(List.of(0L, 5_000L, FOR_EVER)), cluster.pick(List.of(4_000L, FOR_EVER, FOR_EVER)));
+        TableRetention retention = anyRetention(cluster);
+        CompactionRules rules = anyRules(cluster);
         log.accept(NAME + " have " + retention + " and " + rules);
         return new CompactedTopic(cluster, cluster.pick(List.of(1, 3, 7)), retention, rules);
     }
 
-    /** A null value is a tombstone. */
+    private static TableRetention anyRetention(SimCluster cluster) {
+        return new TableRetention(cluster.pick(List.of(300, 1_500)), cluster.pick(List.of(0, 0, 2_000)));
+    }
+
+    private static CompactionRules anyRules(SimCluster cluster) {
+        return new CompactionRules(
+                cluster.pick(List.of(0L, 5_000L, FOR_EVER)), cluster.pick(List.of(4_000L, FOR_EVER, FOR_EVER)));
+    }
+
+    private static TopicPolicy policyOf(TableRetention retention, @Nullable CompactionRules rules) {
+        return new TopicPolicy(retention, rules, List.of(new TopicPolicy.Setting("cleanup.policy", rules == null ? "delete" : "compact,delete")));
+    }
+
+    /** Gives the topic other times and sizes, ends its compaction or begins that again, or has its table keep the values for snapshots too. */
+    public void changeSettings() {
+        switch (random.nextInt(6)) {
+            case 0 -> Futures.whenDone(cluster.operatorHost.loop(), cluster.operator.admin().keepLatest(NAME), done -> {}, refusal -> {});
+            case 1 -> changeTo(anyRetention(cluster), null);
+            case 2, 3 -> changeTo(new TableRetention(cluster.pick(List.of(10_000L, FOR_EVER)), 0), null);
+            default -> changeTo(anyRetention(cluster), anyRules(cluster));
+        }
+    }
+
+    /** Without rules the topic is no longer compacted. A request that has failed may still take effect, so then both settings may hold for good. */
+    public void changeTo(TableRetention retention, @Nullable CompactionRules rules) {
+        if (settled || isChangingSettings) {
+            return;
+        }
+        isChangingSettings = true;
+        changesUnderWay++;
+        beginEra(retention, rules);
+        int earlier = eras.size() - 1;
+        CompletableFuture<?> changed = cluster.operator
+                .call(new ReadPolicy(feed.id()))
+                .thenCompose(before -> cluster.operator.admin().changeTopic(feed, before.policy(), policyOf(retention, rules)));
+        Runnable end = () -> {
+            isChangingSettings = false;
+            changesUnderWay--;
+        };
+        Futures.whenDone(
+                cluster.operatorHost.loop(),
+                changed,
+                done -> {
+                    end.run();
+                    endEras(earlier);
+                },
+                refusal -> end.run());
+    }
+
+    private void beginEra(TableRetention retention, @Nullable CompactionRules rules) {
+        boolean limitsSize = retention.limitsSize() || cluster.plan.policy().retentionBytes() > 0;
+        eras.add(new Era(rules, limitsSize ? 0 : retention.millis(), Era.OPEN));
+    }
+
+    /** Ends the first so many, once every node has been able to hear of the change. */
+    private void endEras(int count) {
+        if (!cluster.isHealthy()) {
+            cluster.world.schedule(500_000, () -> endEras(count));
+            return;
+        }
+        long until = cluster.world.nowMicros() / 1000 + LAST_TRIM_MILLIS;
+        eras.subList(0, count).replaceAll(era -> new Era(era.rules(), era.historyMillis(), Math.min(until, era.untilMillis())));
+    }
+
+/** A null value is a tombstone. */
     public void write(int partition, String key, @Nullable String value) {
         models.get(partition).add(key, value, cluster.world.nowMicros() / 1000);
         sendNext(partition);
@@ -119,8 +184,15 @@ public final class CompactedTopic implements Readers {
         }
     }
 
-    /** Adds a partition, or deletes some of the saved records of each. */
     public void change() {
+        if (random.nextBoolean()) {
+            changeRecords();
+        }
+        changeSettings();
+    }
+
+    /** Adds a partition, or deletes some of the saved records of each. */
+    public void changeRecords() {
         if (settled) {
             return;
         }
@@ -164,7 +236,7 @@ public final class CompactedTopic implements Readers {
 
     private void addModels(int partitions) {
         while (models.size() < partitions) {
-            models.add(newModel.get());
+            models.add(new CompactedLog(eras));
         }
     }
 

@@ -143,7 +143,7 @@ public final class SimKafkaClient {
         return producePlainly(SimNode.kafkaAddressOf(0), topic, 0, new SimpleRecord(0, new byte[1]));
     }
 
-    private CompletableFuture<PartitionProduceResponse> producePlainly(
+    public CompletableFuture<PartitionProduceResponse> producePlainly(
             String address, String topic, int partition, SimpleRecord... records) {
         var data = new PartitionProduceData()
                 .setIndex(partition)

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.catalog.KeyFacts;
+import braid.model.Table;
 import static braid.model.Invariants.check;
 
 import braid.client.BraidClient;
@@ -32,8 +34,12 @@ public final class SnapshotReaders implements Readers {
         this.host = cluster.newHost("copy");
         this.client = cluster.client(host);
         clients.add(host);
-        all.tables()
-                .forEach(table -> cluster.world.await(cluster.operator.admin().keepLatest(table.name())));
+        for (Table table : all.tables()) {
+            cluster.world.await(cluster.operator.admin().keepLatest(table.name()));
+            if (KeyFacts.UNKNOWN.needsVouching(cluster.world.await(cluster.operator.describe(table.name())))) {
+                cluster.world.await(cluster.operator.admin().declareComplete(table.name()));
+            }
+        }
     }
 
     @Override

@@ -138,6 +138,8 @@ final class TopicSettings {
         }
         if (retention.limitsSize()) {
             settings.put(SIZE, Long.toString(retention.bytes() / partitions));
+        } else if (!policy.deletes()) {
+            settings.putIfAbsent(SIZE, "-1");
         } else if (hasSizeLimit) { // The cluster's limit is for a node, and no number for a partition would be true.
             settings.remove(SIZE);
         } else {
@@ -173,19 +175,8 @@ final class TopicSettings {
                 decidesTime
                         ? historyMillis(topic, all, compaction)
                         : before.retention().millis(),
-                touched.contains(SIZE)
-                        ? bytesOf(all.getOrDefault(SIZE, "-1"), partitions)
-                        : before.retention().bytes());
-        long kept = before.retention().millisUnder(clusterMillis);
-        if (compaction == null && before.compaction() != null && retention.millisUnder(clusterMillis) > kept) {
-            throw refusal(
-                    topic,
-                    CLEANUP,
-                    DELETE,
-                    "That removes the records that have been compacted, which are those older than %d ms. Set retention.ms to at most that with it, or use compact,delete."
-                            .formatted(kept));
-        }
-        return new TopicPolicy(
+                sizeOf(all, partitions, before, touched));
+return new TopicPolicy(
                 retention,
                 compaction,
                 given.entrySet().stream()
@@ -228,7 +219,17 @@ final class TopicSettings {
         return millis == clusterMillis && least == 0 ? TableRetention.AS_THE_CLUSTER : millis;
     }
 
-    /** Kafka's limit is for each partition, and a node may have them all. */
+    /** As on Kafka, {@code retention.bytes} has no effect unless the policy deletes. A limit that an operator has set stays. */
+    private static long sizeOf(
+            Map<String, String> all, int partitions, TopicPolicy before, Set<String> touched) {
+        long asked = bytesOf(all.getOrDefault(SIZE, "-1"), partitions);
+        boolean deletes = itemsOf(requireNonNull(all.get(CLEANUP))).contains(DELETE);
+        long present = before.retention().bytes();
+        boolean isDecided = touched.contains(SIZE) || present == (before.deletes() ? asked : ClusterSettings.NO_SIZE_LIMIT);
+        return !isDecided ? present : deletes ? asked : ClusterSettings.NO_SIZE_LIMIT;
+    }
+
+/** Kafka's limit is for each partition, and a node may have them all. */
     private static long bytesOf(String value, int partitions) {
         long bytes = Long.parseLong(value);
         return bytes < 0 || bytes > Long.MAX_VALUE / 2 / partitions

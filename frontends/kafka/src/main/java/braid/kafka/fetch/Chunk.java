@@ -1,5 +1,6 @@
 package braid.kafka.fetch;
 
+import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,12 @@ final class Chunk {
         return plain.readableBytes();
     }
 
-    /** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain. */
+    /** Returns false also for the bare batch that ends a compacted partition whose last records are gone. */
+    boolean hasRecords() {
+        return size() > RECORD_BATCH_OVERHEAD;
+    }
+
+/** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain. */
     ByteBuf bytesFor(BatchCodec.@Nullable Choice choice, BatchCache cache) {
         if (choice == null || size() < choice.leastBytes()) {
             return plain;

@@ -1,5 +1,6 @@
 package braid.kafka.fetch;
 
+import io.netty.buffer.Unpooled;
 import braid.model.BraidException;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ public final class Chunks implements BaseRecords {
     private final int maxBytes;
     private final int maxPlainBytes;
     private final boolean takesAnyFirst;
+private final boolean takesBare;
     private final BatchCodec.@Nullable Choice compression;
     private int bytes;
     private int plainBytes;
@@ -24,11 +26,16 @@ public final class Chunks implements BaseRecords {
 
     /** Makes one that takes nothing. */
     Chunks() {
-        this(0, 0, false, null);
+        this(0, 0, false, false, null);
     }
 
-    /** The first limit is the consumer's, on what is sent. The second is the node's, on what is encoded and compressed for that. */
-    Chunks(int maxBytes, int maxPlainBytes, boolean takesAnyFirst, BatchCodec.@Nullable Choice compression) {
+    /**
+     * The first limit is the consumer's, on what is sent. The second is the node's, on what is encoded and compressed for that.
+     *
+     * @param takesBare whether the consumer is known to move past a batch without records. Others spin, fail or begin anew
+     */
+    Chunks(int maxBytes, int maxPlainBytes, boolean takesAnyFirst, boolean takesBare, BatchCodec.@Nullable Choice compression) {
+this.takesBare = takesBare;
         this.maxBytes = maxBytes;
         this.maxPlainBytes = maxPlainBytes;
         this.takesAnyFirst = takesAnyFirst;
@@ -42,7 +49,7 @@ public final class Chunks implements BaseRecords {
         if (cutShort) {
             return false;
         }
-        ByteBuf sent = chunk.bytesFor(compression, cache);
+        ByteBuf sent = takesBare || chunk.hasRecords() ? chunk.bytesFor(compression, cache) : Unpooled.EMPTY_BUFFER;
         cutShort = !isOwed && bytes + sent.readableBytes() > maxBytes;
         if (!cutShort) {
             all.add(sent);

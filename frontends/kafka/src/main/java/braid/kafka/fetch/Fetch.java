@@ -314,6 +314,7 @@ public final class Fetch {
         int plainBytes = 0;
         long leastRoom = maxBytes;
         boolean pressing = false;
+boolean takesBare = call.isFromJava() || call.isFromLibrdkafka();
         for (Item item : items) {
             int room = (int) Math.min(item.asked.maxBytes, maxBytes - bytes);
             BatchCodec.Choice compression = encodes && item.partition != null
@@ -321,7 +322,7 @@ public final class Fetch {
                     : null;
             int most =
                     compression == null ? maxPlainBytes : Math.min(maxPlainBytes, compression.codec().mostBytesAtOnce);
-            item.chunks = new Chunks(room, most - plainBytes, bytes == 0, compression);
+            item.chunks = new Chunks(room, most - plainBytes, bytes == 0, takesBare, compression);
             long start = FetchPosition.UNKNOWN;
             long end = FetchPosition.UNKNOWN;
             if (item.partition != null && item.place != null && item.refusal == null) {

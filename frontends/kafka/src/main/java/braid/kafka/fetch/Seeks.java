@@ -65,7 +65,7 @@ public final class Seeks {
         if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
             return TimeSearch.findGreatest(call, feed, stream);
         }
-        return time >= 0 ? TimeSearch.find(call, feed, stream, Goal.TIMESTAMP, time) : atEdge(call, feed, stream, time);
+        return time >= 0 ? TimeSearch.find(call, feed, stream, time) : atEdge(call, feed, stream, time);
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
@@ -79,7 +79,7 @@ public final class Seeks {
                 .thenCompose(edge -> {
                     if (which == EARLIEST_TIMESTAMP
                             && edge.changes() > 0
-                            && !call.context().isCompacted(feed)) {
+                            && call.context().keepingOf(feed).policy() == null) {
                         StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
                     }
                     if (edge.passesOverChanges()) {

@@ -1,5 +1,7 @@
 package braid.kafka.fetch;
 
+import braid.model.Stamps;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
@@ -26,7 +28,8 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 /** Finds a partition's first record whose timestamp is at or after some time. The shards know its stamp, or once the clocks have gone back only that it is not earlier. */
 final class TimeSearch {
     private final CompletableFuture<ListOffsetsPartitionResponse> found = new CompletableFuture<>();
-    private final Numbering numbering;
+    private final ListOffsetsPartitionResponse greatest = new ListOffsetsPartitionResponse();
+private final Numbering numbering;
     private final long millis;
     private final long deletedBelow;
     private final Goal goal;
@@ -43,14 +46,20 @@ final class TimeSearch {
     /** Finds the first record with the greatest timestamp. */
     static CompletableFuture<ListOffsetsPartitionResponse> findGreatest(Call<?> call, Feed feed, int stream) {
         LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search =
-                millis -> call.awaited().thenCompose(waits -> find(call, feed, stream, Goal.KEPT_TIMESTAMP, millis));
-
+                millis -> call.awaited().thenCompose(waits -> inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.KEPT_TIMESTAMP, millis));
         return search.apply(0)
-                .thenCompose(first ->
-                        first.offset() < 0 ? completedFuture(first) : narrow(search, first, Long.MAX_VALUE, 1));
+                .thenCompose(first -> first.offset() < 0 ? completedFuture(first) : narrow(search, first, Long.MAX_VALUE, 1))
+                .thenCompose(best -> !call.context().isCompacted(feed)
+                        ? completedFuture(best)
+                        : call.caller()
+                                .offset(feed, stream, Goal.TIMESTAMP, Math.max(0, best.timestamp()))
+                                .thenApply(noneInValues -> best)
+                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                        ? inValuesOr(best, call, feed, stream, Goal.KEPT_TIMESTAMP, Math.max(0, best.timestamp()), null)
+                                        : CompletableFuture.failedFuture(error)));
     }
 
-    /** Looks above the best record in growing strides, and then bisects up to a time beyond which there is none. */
+/** Looks above the best record in growing strides, and then bisects up to a time beyond which there is none. */
     private static CompletableFuture<ListOffsetsPartitionResponse> narrow(
             LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search,
             ListOffsetsPartitionResponse best,
@@ -66,35 +75,48 @@ final class TimeSearch {
                         : narrow(search, next, atMost, Math.min(step, Long.MAX_VALUE / 16) * 16));
     }
 
-    /** Takes {@link Goal#TIMESTAMP}, which refuses to pass over removed records, or {@link Goal#KEPT_TIMESTAMP}. */
-    static CompletableFuture<ListOffsetsPartitionResponse> find(
-            Call<?> call, Feed feed, int stream, Goal goal, long millis) {
-        boolean isCompacted = call.broker().context.isCompacted(feed);
-        return call.caller()
-                .offset(feed, stream, isCompacted ? Goal.TIMESTAMP : goal, millis)
-                .thenCompose(start -> inHistory(call, feed, stream, goal, millis, start))
-                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && isCompacted
-                        ? call.caller()
-                                .offset(feed, stream, Goal.EARLIEST, 0)
-                                .thenCompose(start -> new TimeSearch(
-                                                start, call.broker().context.deletedBelow(feed, stream), goal, millis)
-                                        .inValues(call, feed, stream))
+    /** Finds the first record at or after a time, and refuses to pass over removed ones. */
+    static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long millis) {
+        return inHistory(call, feed, stream, Goal.TIMESTAMP, Goal.TIMESTAMP, millis)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && call.context().isCompacted(feed)
+                        ? inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.TIMESTAMP, millis)
+                                .thenCompose(later -> inValuesOr(later, call, feed, stream, Goal.TIMESTAMP, millis, error))
                         : CompletableFuture.failedFuture(error));
     }
 
+    /** The first goal says whether records may have been trimmed, and the second whether some may have been deleted by a client. */
     private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
-            Call<?> call, Feed feed, int stream, Goal goal, long millis, Offset start) {
-        if (start.changes() == Offset.NONE) {
-            return completedFuture(new ListOffsetsPartitionResponse());
-        }
-        return call.caller()
-                .readUntilNow(feed, stream, start.stamp())
-                .thenCompose(
-                        reader -> new TimeSearch(start, call.broker().context.deletedBelow(feed, stream), goal, millis)
-                                .read(reader, call.broker().loop));
+            Call<?> call, Feed feed, int stream, Goal ofStart, Goal goal, long millis) {
+        return call.caller().offset(feed, stream, ofStart, millis).thenCompose(start -> start.changes() == Offset.NONE
+                ? completedFuture(new ListOffsetsPartitionResponse())
+                : call.caller()
+                        .readUntilNow(feed, stream, start.stamp())
+                        .thenCompose(reader -> new TimeSearch(start, call.context().deletedBelow(feed, stream), goal, millis)
+                                .read(reader, call.broker().loop)));
     }
 
-    /** The latest values have no index of times, so they are read from the beginning, for as long as the client waits. */
+    /**
+     * Looks among the compacted records for an earlier answer than the history gave, or without a refusal for a greater one. They are
+     * read second, so they have whatever was trimmed in between.
+     *
+     * @param refusal what holds if the partition has no compacted records after all
+     */
+    private static CompletableFuture<ListOffsetsPartitionResponse> inValuesOr(
+            ListOffsetsPartitionResponse ofHistory, Call<?> call, Feed feed, int stream, Goal goal, long millis, @Nullable Throwable refusal) {
+        return call.caller().offset(feed, stream, Goal.EARLIEST, 0).thenCompose(start -> {
+            if (start.stamp() != Stamps.NONE) {
+                return refusal == null ? completedFuture(ofHistory) : CompletableFuture.failedFuture(refusal);
+            }
+            return new TimeSearch(start, call.context().deletedBelow(feed, stream), goal, millis)
+                    .inValues(call, feed, stream)
+                    .thenApply(kept -> kept.offset() < 0 ? ofHistory : kept);
+        });
+    }
+
+    /**
+     * The latest values have no index of times, so they are read from the beginning, for as long as the client waits. A search that
+     * {@linkplain Goal#KEPT_TIMESTAMP passes over removed records} is one for the greatest, and reads them all.
+     */
     private CompletableFuture<ListOffsetsPartitionResponse> inValues(Call<?> call, Feed feed, int stream) {
         return call.awaited()
                 .thenCompose(waiting -> call.caller().client.call(new ReadCompacted(feed.id(), stream, position)))
@@ -106,27 +128,28 @@ final class TimeSearch {
                     for (Run record : Piece.runsOf(page.pieces())) {
                         change.read(record.changes().reader());
                         position = record.firstSequence() - 1;
-                        consider(
-                                change.hasTimestamp()
-                                        ? change.timestamp()
-                                        : page.dates().millisOf(record.stamp()));
+                        long timestamp = change.hasTimestamp() ? change.timestamp() : page.dates().millisOf(record.stamp());
+                        if (goal == Goal.TIMESTAMP) {
+                            consider(timestamp);
+                        } else if (timestamp >= millis && timestamp > greatest.timestamp() && numbering.offsetAfter(position) >= deletedBelow) {
+                            greatest.setOffset(numbering.offsetAfter(position)).setTimestamp(timestamp);
+                        }
                     }
                     position = page.reached();
-                    if (found.isDone()) {
-                        return found;
+                    if (page.isLast()) {
+                        found.complete(greatest);
                     }
-                    return page.isLast()
-                            ? call.caller()
-                                    .offset(feed, stream, Goal.OFFSET, position)
-                                    .thenCompose(start -> inHistory(call, feed, stream, goal, millis, start))
-                            : inValues(call, feed, stream);
-                })
-                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                        ? Futures.refused(ErrorCode.BUSY, "Retention has overtaken the search.")
-                        : CompletableFuture.failedFuture(error));
+                    return found.isDone() ? found : inValues(call, feed, stream).exceptionallyCompose(TimeSearch::retryIfOvertaken);
+                });
     }
 
-    private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, Loop loop) {
+    private static CompletableFuture<ListOffsetsPartitionResponse> retryIfOvertaken(Throwable error) {
+        return Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                ? Futures.refused(ErrorCode.BUSY, "Retention has overtaken the search.")
+                : CompletableFuture.failedFuture(error);
+    }
+
+private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, Loop loop) {
         Loop.Timer deadline = loop.schedule(Caller.CALL_TIMEOUT.toMillis() * 1000, this::giveUp);
         reader.onReady(() -> {
             try {

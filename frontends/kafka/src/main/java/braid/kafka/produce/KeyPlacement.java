@@ -1,5 +1,7 @@
 package braid.kafka.produce;
 
+import braid.link.Request;
+import braid.protocol.CompactedProtocol.AllowKeyless;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Call;
 import braid.link.Futures;
@@ -72,7 +74,13 @@ public final class KeyPlacement {
         return null;
     }
 
-    private void count(Call<?> call, Feed table, Set<Integer> keys) {
+    /** Returns what a table's first record without a key must wait for: the readers of its snapshots learn of it from the catalog. */
+    CompletableFuture<Void> allowKeyless(Call<?> call, Feed table) {
+        Asking earlier = asking.get(table.identity());
+        return earlier != null ? earlier.ended : ask(call, table, new AllowKeyless(table.id()));
+    }
+
+private void count(Call<?> call, Feed table, Set<Integer> keys) {
         KeyRule rule = call.context().current(table).keyRule();
         if (rule == null || rule.isFirm() || rule.keys().containsAll(keys)) {
             return;
@@ -87,13 +95,16 @@ public final class KeyPlacement {
         }
     }
 
-    /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
     private CompletableFuture<Void> propose(Call<?> call, Feed table, List<Partitioner> fitting, Set<Integer> keys) {
-        Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
+        return ask(call, table, new ProposePartitioner(table.id(), table.identity(), fitting, List.copyOf(keys)));
+    }
+
+    /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
+    private CompletableFuture<Void> ask(Call<?> call, Feed table, Request<?> change) { Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
         asking.put(table.identity(), now);
         var unused = call.caller()
                 .client
-                .call(new ProposePartitioner(table.id(), table.identity(), fitting, List.copyOf(keys)))
+                .call(change)
                 .thenCompose(done -> call.context().refreshCatalog())
                 .whenComplete((fresh, failure) -> {
                     asking.remove(table.identity());

@@ -133,9 +133,12 @@ class CompactionTest extends ClusterFixture {
             consumer.seek(partition, 9);
             assertThatThrownBy(() -> TestCluster.take(consumer, 1)).isInstanceOf(KafkaException.class);
 
-            assertThatThrownBy(() -> alter("late", OpType.SET, "cleanup.policy", "delete", "retention.ms", "-1"))
-                    .hasMessageContaining("removes the records that have been compacted");
-            alter("late", OpType.SET, "cleanup.policy", "delete");
+            alter("late", OpType.SET, "cleanup.policy", "delete", "retention.ms", "-1");
+            consumer.seekToBeginning(List.of(partition));
+            assertThat(TestCluster.take(consumer, 1))
+                    .map(ConsumerRecord::offset)
+                    .containsExactly(19L);
+            alter("late", OpType.SET, "retention.ms", "1000");
             TestCluster.await(
                     "the new start",
                     () -> consumer.beginningOffsets(List.of(partition)).get(partition) == 20);

@@ -44,6 +44,7 @@ final class CompactedTopicsTest extends Story {
     private static final int PAST_HISTORY = 15;
 
     private CompactedTopic topic;
+private boolean changesSettings;
 
     @Test
     void everyRecordIsReadWithinTheHistoryAndEachKeysLastAfterIt() {
@@ -75,14 +76,14 @@ final class CompactedTopicsTest extends Story {
     }
 
     @Test
-    void aConsumerReachesTheEndThoughItsLastRecordsAreGone() {
+    void aPartitionKeepsItsLastRecordThoughThatIsAnOldTombstone() {
         startWith(0, FOR_EVER);
         write("a=1", "b=1", "b");
         topic.awaitCompaction();
+        assertThat(topic.readAll(0).offsets).containsExactly(0L, 2L);
         write("a");
         topic.awaitCompaction();
-        await(() -> cluster.nodes.stream()
-                .allMatch(node -> node.host.disk().list("latest.").isEmpty()));
+        assertThat(topic.readAll(0).offsets).containsExactly(3L);
     }
 
     @Test
@@ -146,6 +147,15 @@ final class CompactedTopicsTest extends Story {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void consumersGetWhatTheModelKeepsWhileSettingsChangeInAStorm(long seed) {
+        changesSettings = true;
+        storm(seed, () -> CompactedTopic.random(cluster, line -> {}));
+
+        topic.verify();
+    }
+
+@ParameterizedTest
+    @MethodSource("seeds")
     void aPlainTopicLosesOnlyTheRecordsThatAreDeletedAndGivesUpTheirRoom(long seed) {
         storm(
                 seed,
@@ -174,10 +184,13 @@ final class CompactedTopicsTest extends Story {
                             topic::writeSome,
                             topic::disturb,
                             i % 3 == 0 ? faults::strike : topic::disturb,
-                            i % 8 == 4 ? topic::change : topic::writeSome,
+                            i % 8 == 4 ? topic::changeRecords : topic::writeSome,
                             i % 8 == 0 ? moves::moveSome : () -> {}))
                     .run();
             storm.runFor(storm.random().nextLong(600_000));
+if (changesSettings && i % 25 == 24) {
+topic.changeSettings();
+}
         }
         faults.heal();
         topic.settle();

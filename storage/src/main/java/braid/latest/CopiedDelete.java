@@ -7,18 +7,11 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 
-/** One row as an erasure leaves it. */
-final class ErasedRow extends Rows {
-    private ErasedRow(Rows row) {
-        ByteWriter whole = new ByteWriter();
-        row.writeKey(whole);
-        row.writeSections(whole);
-        ChangeFormat change = new ChangeFormat();
-        change.read(whole.view().reader());
-        ByteWriter erased = new ByteWriter();
-        change.writeErased(erased);
-        ByteReader in = erased.view().reader();
-        partition = row.partition;
+/** A delete that outlasts the position of its source: a copy of one, or what an erasure leaves of a row. */
+final class CopiedDelete extends Rows {
+    private CopiedDelete(Rows row, Bytes change) {
+        ByteReader in = change.reader();
+partition = row.partition;
         sequence = row.sequence;
         stamp = row.stamp;
         until = row.until;
@@ -30,13 +23,31 @@ final class ErasedRow extends Rows {
         sectionsLength = in.remaining() - keyLength;
     }
 
+    /** Copies the present row of a source, which is a delete. */
+    static Rows of(Rows row) {
+        return new CopiedDelete(row, changeOf(row));
+    }
+
     /** Returns the present row of a source, or what stands in its place if it is erased. */
-    static Rows orElse(Rows row, ErasedKeys erased) {
+    static Rows ifErased(Rows row, ErasedKeys erased) {
         return erased.mayCover(row.partition, row.stamp)
                         && erased.covers(
                                 row.partition, row.stamp, new Bytes(row.keyArray, row.keyOffset, row.keyLength))
-                ? new ErasedRow(row)
-                : row;
+                ? erasing(row) : row; }
+
+    private static Rows erasing(Rows row) {
+        ChangeFormat change = new ChangeFormat();
+        change.read(changeOf(row).reader());
+        ByteWriter erased = new ByteWriter();
+        change.writeErased(erased);
+        return new CopiedDelete(row, erased.view());
+    }
+
+    private static Bytes changeOf(Rows row) {
+        ByteWriter whole = new ByteWriter();
+        row.writeKey(whole);
+        row.writeSections(whole);
+        return whole.view();
     }
 
     @Override

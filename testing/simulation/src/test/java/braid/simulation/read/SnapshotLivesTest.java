@@ -1,0 +1,230 @@
+package braid.simulation.read;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import braid.catalog.Catalog;
+import braid.simulation.Story;
+import braid.simulation.SimNode;
+import braid.simulation.SimKafkaClient;
+import braid.simulation.SimCluster.Plan;
+import braid.latest.ValueFile;
+import braid.config.NodeConfig.Policy;
+import braid.compaction.Compaction;
+import braid.client.Start;
+import braid.client.ReadOptions;
+import braid.client.GroupWorker;
+import braid.client.GroupOptions;
+import braid.client.Change;
+import braid.client.Batch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+/** What a snapshot waits for, and what it keeps on the disks. */
+final class SnapshotLivesTest extends Story {
+    private static final int RETENTION_SECONDS = 8;
+    private static final Policy BRIEFLY = keeping(Duration.ofSeconds(RETENTION_SECONDS));
+
+    @Test
+    void aReplacedValueLeavesTheDisksWithItsRetention() {
+        start(new Plan(3, 1, BRIEFLY, SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(2_000, i -> "key" + i);
+        pass(3 * RETENTION_SECONDS);
+
+        save("key0");
+        pass(2 * RETENTION_SECONDS);
+
+        assertThat(rowsOn(node(0))).isEqualTo(2_000);
+    }
+
+    @Test
+    void aValueThatOnlyASnapshotNeededLeavesWhenThatExpires() {
+        start(new Plan(3, 1, BRIEFLY, SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(20, i -> "key" + i);
+        read(snapshotOf("orders"));
+
+        save(40, i -> "key" + i);
+        pass(3 * RETENTION_SECONDS);
+
+        assertThat(rowsOn(node(0))).isEqualTo(40);
+    }
+
+    @Test
+    void aSnapshotKeepsAtMostOneMoreValueOfEachKey() {
+        start(3, 1, 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(10, i -> "key" + i);
+        startLoad(i -> "key" + i % 10);
+        List<List<Change>> snapshots = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            snapshots.add(read(snapshotOf("orders")).subList(0, 10));
+            pass(3);
+        }
+        stopLoad();
+
+        // Files are merged before they are twice the size of the oldest.
+        assertThat(rowsOn(node(0))).isLessThanOrEqualTo(2 * 10 * (snapshots.size() + 1));
+        for (List<Change> rows : snapshots) {
+            assertThat(read(ReadOptions.feed("orders").from(Start.after(rows.get(0).cursor())).untilNow()).subList(0, 9))
+                    .isEqualTo(rows.subList(1, 10));
+        }
+    }
+
+    @Test
+    void aGroupThatBeganAtASnapshotOutlivesTheValuesAndAResize() {
+        start(3, 2, 16, 2);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(20, i -> "key" + i);
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.snapshot()));
+        assertThat(countByGroup()).isEqualTo(20);
+        world.await(cluster.operator.admin().discardLatest("orders"));
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+
+        world.await(cluster.operator.admin().resize("changes", 4));
+        save(50, i -> "key" + i);
+
+        assertThat(countByGroup()).isEqualTo(50);
+    }
+
+    @Test
+    void aShardWithoutAMajorityStallsNoSnapshotOfAnotherStream() {
+        startWithStock();
+        List<Change> rows = read(snapshotOf("stock").streams(0));
+
+        loseTheSecondShard();
+
+        assertThat(read(snapshotOf("stock").streams(0))).hasSameSizeAs(rows).isNotEmpty();
+        restartTheDead();
+    }
+
+    @Test
+    void aRowsCursorNeedsNoOtherShardThoughTheTableMayHaveRecordsWithoutKeys() {
+        start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(50, i -> "key" + i);
+        List<Change> rows = read(snapshotOf("changes").streams(0));
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+
+        loseTheSecondShard();
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.after(rows.get(0).cursor())).untilNow()))
+                .isEqualTo(rows.subList(1, rows.size()));
+        restartTheDead();
+    }
+
+    @Test
+    void theFirstRecordWithoutAKeyReachesTheSnapshotsOfAllStreams() {
+        startWithStock();
+        read(snapshotOf("stock"));
+
+        writeWithoutKey("stock");
+
+        for (int stream : List.of(0, 1)) {
+            assertThatThrownBy(() -> read(snapshotOf("stock").streams(stream))).hasMessageContaining("record without a key");
+        }
+    }
+
+    @Test
+    void anAcceptanceCoversTheRecordsWithoutKeysBeforeItAndNoLaterOne() {
+        startWithStock();
+        writeWithoutKey("stock");
+
+        world.await(cluster.operator.admin().declareComplete("stock"));
+        assertThat(read(snapshotOf("stock"))).hasSize(50);
+
+        writeWithoutKey("stock");
+        assertThatThrownBy(() -> read(snapshotOf("stock"))).hasMessageContaining("record without a key");
+    }
+
+    @Test
+    void aStreamsSnapshotNeedsNoCatalog() {
+        start(new Plan(6, 1, Policy.DEFAULT, SMALL), 16, 2);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(50, i -> "key" + i);
+        List<Change> rows = read(snapshotOf("changes").streams(0));
+
+        cluster.replicasOf(Catalog.SHARD).subList(0, 2).forEach(node -> node.host.kill());
+        pass(3);
+
+        assertThat(read(snapshotOf("changes").streams(0))).hasSameSizeAs(rows);
+        restartTheDead();
+    }
+
+    @Test
+    void anAcceptedLossBringsNoDeletedKeyBack() {
+        start(new Plan(3, 1, BRIEFLY, SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save("gone");
+        pass(2 * RETENTION_SECONDS);
+        SimNode behind = followerOf(0);
+        behind.host.kill();
+        writer.write(orders, "gone", null);
+        save("kept");
+        pass(2 * RETENTION_SECONDS);
+        for (SimNode node : cluster.nodes) {
+            node.host.kill();
+            if (node != behind) {
+                node.host.disk().list("latest.").forEach(node.host.disk()::delete);
+                assertThatCode(node.host.disk()::syncFolder).doesNotThrowAnyException();
+            }
+        }
+        restartTheDead();
+        assertThatThrownBy(() -> read(snapshotOf("orders"))).hasMessageContaining("would be incomplete");
+
+        save("kept");
+        world.await(cluster.operator.admin().declareComplete("orders"));
+
+        assertThat(read(snapshotOf("orders"))).extracting(Change::keyText).containsExactly("kept");
+    }
+
+private void startWithStock() {
+        start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
+        world.await(cluster.operator.admin().keepingLatest().createTable("stock", 16, "", 2));
+        for (int i = 0; i < 50; i++) {
+            world.await(cluster.operator.writer().put("stock", "key" + i, "value"));
+        }
+    }
+
+    private void writeWithoutKey(String table) {
+        var kafka = new SimKafkaClient(cluster, cluster.operatorHost);
+        assertThat(world.await(kafka.produceWithoutKey(table)).errorCode()).isZero();
+    }
+
+    private void loseTheSecondShard() {
+        cluster.replicasOf(1).subList(0, 2).forEach(node -> node.host.kill());
+        pass(3);
+    }
+
+    private void restartTheDead() {
+        cluster.nodes.stream().filter(node -> !node.isRunning()).forEach(SimNode::restart);
+        awaitHealth();
+    }
+
+    private int countByGroup() {
+        int[] count = {0};
+        GroupWorker worker = world.await(cluster.operator.joinAsync(GroupOptions.of("search", "changes").untilNow()));
+        await(() -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                count[0] += batch.changes().size();
+            }
+            return worker.isFinished();
+        });
+        world.await(worker.leave());
+        return count[0];
+    }
+
+    private static ReadOptions snapshotOf(String feed) {
+        return ReadOptions.feed(feed).from(Start.snapshot()).untilNow();
+    }
+
+    private static long rowsOn(SimNode node) {
+        return Compaction.listedIn(node.node().shards()).stream().mapToLong(ValueFile::rows).sum();
+    }
+}
