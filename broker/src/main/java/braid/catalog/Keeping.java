@@ -1,19 +1,18 @@
 package braid.catalog;
 
-import java.util.function.Predicate;
-import braid.model.Stamps;
-import java.util.Objects;
-import java.util.Map;
-import braid.wire.Since;
 import braid.model.BraidException;
 import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
+import braid.wire.Since;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,9 @@ public record Keeping(
         long discarded,
         long accepted,
         @Nullable CompactionRules compaction,
-        @Since(9) boolean isHeld, @Since(9) long compactedThrough, @Since(9) @Nullable KeyFacts keys) {
+        @Since(9) boolean isHeld,
+        @Since(9) long compactedThrough,
+        @Since(9) @Nullable KeyFacts keys) {
     /** The shards have yet to say up to where they may have compacted. */
     public static final long UNSETTLED = Long.MAX_VALUE;
 
@@ -42,14 +43,15 @@ public record Keeping(
 
     public static Keeping of(Catalog catalog, int table) {
         Keeping recorded = catalog.get(KIND, table);
-        return recorded == null ? none(table) : recorded; }
+        return recorded == null ? none(table) : recorded;
+    }
 
     /** Returns whether the cluster has the version of this record's later fields, and of the requests that go with them. */
     public static boolean hasAllFields(Catalog catalog) {
         return AdoptedVersion.in(catalog) >= 9;
     }
 
-public static Keeping none(int table) {
+    public static Keeping none(int table) {
         return new Keeping(table, false, 0, 0, 0, null, false, Stamps.NONE, null);
     }
 
@@ -71,7 +73,9 @@ public static Keeping none(int table) {
     /** Returns the rules by which Kafka's consumers get the values now. */
     public @Nullable CompactionRules rulesIn(Catalog catalog) {
         CompactionRules rules = hasEnded()
-                ? new CompactionRules(CompactionRules.FOR_EVER, RetentionRules.of(catalog, table).millis())
+                ? new CompactionRules(
+                        CompactionRules.FOR_EVER,
+                        RetentionRules.of(catalog, table).millis())
                 : compaction;
         return rules == null ? null : rules.under(catalog.retentionMillis());
     }
@@ -91,13 +95,22 @@ public static Keeping none(int table) {
     }
 
     public Keeping with(KeyFacts facts) {
-        return new Keeping(table, latest, changed, discarded, accepted, compaction, isHeld, compactedThrough,
+        return new Keeping(
+                table,
+                latest,
+                changed,
+                discarded,
+                accepted,
+                compaction,
+                isHeld,
+                compactedThrough,
                 facts.equals(KeyFacts.UNKNOWN) ? null : facts);
     }
 
     /** Returns the record of a table that keeps its values, under some rules or with null only for snapshots. */
     public Keeping keptUnder(@Nullable CompactionRules rules, boolean forSnapshots, long ticket) {
-        return new Keeping(table, true, ticket, discarded, accepted, rules, forSnapshots && rules != null, Stamps.NONE, keys);
+        return new Keeping(
+                table, true, ticket, discarded, accepted, rules, forSnapshots && rules != null, Stamps.NONE, keys);
     }
 
     public Keeping endedAt(long stamp) {
@@ -109,9 +122,9 @@ public static Keeping none(int table) {
     }
 
     public Keeping discardedBy(long ticket) {
-        return new Keeping(table, false, ticket, ticket, 0, null, false, Stamps.NONE, null).with(keyFacts().withKeyless());
+        return new Keeping(table, false, ticket, ticket, 0, null, false, Stamps.NONE, null)
+                .with(keyFacts().withKeyless());
     }
-
 
     /** Returns the ids of the tables that keep their latest values. */
     public static List<Integer> tablesIn(Catalog catalog) {
@@ -135,7 +148,7 @@ public static Keeping none(int table) {
         return Collections.unmodifiableMap(tables);
     }
 
-/** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
+    /** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
     public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {
         return reason.code() != ErrorCode.CURSOR_EXPIRED
                         || !feed.tables().stream().allMatch(table -> of(catalog, table.id()).latest)

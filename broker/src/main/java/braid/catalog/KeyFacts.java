@@ -1,10 +1,11 @@
 package braid.catalog;
 
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.Table;
-import braid.model.Feed;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
+
 /**
  * What the catalog knows of a table's keys, which decides whether its latest values make a snapshot.
  *
@@ -26,7 +27,9 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
         return new KeyFacts(partitions, 0, allKeyedIn);
     }
 
-    public KeyFacts vouchedBy(long ticket) { return new KeyFacts(placedAmong, ticket, allKeyedIn); }
+    public KeyFacts vouchedBy(long ticket) {
+        return new KeyFacts(placedAmong, ticket, allKeyedIn);
+    }
 
     /** Returns whether a table's producers choose among several partitions, and nobody has vouched for them. */
     public boolean needsVouching(Feed own) {
@@ -53,7 +56,9 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
         }
         String remedy = "read the snapshot of one partition at a time, or write the keys to a new table.";
         if ((placedAmong == 0 ? table.ranges() : placedAmong) != table.partitions()) {
-            throw refusal(table, "it has gained partitions or changed its partitioner since it had records. Instead, " + remedy);
+            throw refusal(
+                    table,
+                    "it has gained partitions or changed its partitioner since it had records. Instead, " + remedy);
         }
         if (needsVouching(own)) {
             throw refusal(

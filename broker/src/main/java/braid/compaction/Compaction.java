@@ -19,7 +19,7 @@ public final class Compaction {
         ValueReconciler reconciler = new ValueReconciler(context, shards, folder, copier);
         ValueScrub scrub = new ValueScrub(context.loop(), copier, () -> listedIn(shards));
         SnapshotHolds holds = new SnapshotHolds(context.loop());
-Compactor compactor = new Compactor(context, shards, folder, holds);
+        Compactor compactor = new Compactor(context, shards, folder, holds);
         ValueReader reader = new ValueReader(context, shards, folder, compactor);
         new SnapshotService(context, shards, reader, compactor, holds).start();
         ValueLogService.start(context.catalog(), shards, reader);

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.wire.Since;
 import braid.latest.ValueFile;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
@@ -10,6 +9,7 @@ import braid.model.Position;
 import braid.peer.ToShard;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -23,14 +23,18 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * @param snapshot unless 0, a random number by which {@link KeepSnapshot} will soon name the one stamp that is needed
      */
     @Tag(1483)
-    public record ReserveSnapshot(int shard, List<Integer> tables, long atLeast, @Since(9) long snapshot) implements ToShard<SnapshotReserved> {}
+    public record ReserveSnapshot(
+            int shard,
+            List<Integer> tables,
+            long atLeast,
+            @Since(9) long snapshot) implements ToShard<SnapshotReserved> {}
 
     /** {@code CONFLICT} if the reservation is gone. */
     @Since(9)
     @Tag(2155)
     public record KeepSnapshot(int shard, List<Integer> tables, long snapshot, long stamp) implements ToShard<Done> {}
 
-/** The snapshot may be as of any stamp from one, which the shard has closed, to another. */
+    /** The snapshot may be as of any stamp from one, which the shard has closed, to another. */
     @Tag(1484)
     public record SnapshotReserved(long from, long through) implements Message {}
 
@@ -101,7 +105,11 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     public record ExportedValues(SnapshotRows rows, Legacy legacy) implements Message {}
 
     /** What a successor inherits besides the rows. See {@link TableValues.Listing}. */
-    public record Legacy(TableValues.@Nullable Gap gap, List<Position> expired, ValueAges ages, @Since(9) List<Position> forgotten) {}
+    public record Legacy(
+            TableValues.@Nullable Gap gap,
+            List<Position> expired,
+            ValueAges ages,
+            @Since(9) List<Position> forgotten) {}
 
     @Tag(1512)
     public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
@@ -135,14 +143,15 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     @Tag(1495)
     public record RequireValues(int shard, long stamp) implements Request<Done> {}
 
-/**
- * Succeeds once a shard has compacted a table up to a closed stamp, and so has found whatever is missing.
- *
- * @param voidsOlder whether it must also have removed the rows from before a loss, since every key has been written again
- */
+    /**
+     * Succeeds once a shard has compacted a table up to a closed stamp, and so has found whatever is missing.
+     *
+     * @param voidsOlder whether it must also have removed the rows from before a loss, since every key has been written again
+     */
     @Since(9)
     @Tag(2151)
-    public record FlushValues(int shard, int table, long through, boolean voidsOlder) implements ToShard<FlushedValues> {}
+    public record FlushValues(int shard, int table, long through, boolean voidsOlder)
+            implements ToShard<FlushedValues> {}
 
     /** Whether values are missing that had been kept, and no operator has accepted that. */
     @Since(9)
@@ -162,5 +171,6 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      */
     @Since(9)
     @Tag(2154)
-    public record ValueLogFacts(long lastTimestamp, @Nullable Position forgotten) implements Message {}
+    public record ValueLogFacts(
+            long lastTimestamp, @Nullable Position forgotten) implements Message {}
 }

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.compaction.TableValues.Gap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -11,6 +10,7 @@ import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.compaction.CompactionProtocol.ReadImportState;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.compaction.CompactionProtocol.ValueTroubles;
+import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Lane;
 import braid.history.Manifest;
 import braid.latest.ValueFile;

@@ -124,7 +124,10 @@ final class ListingFallback {
                                         lost.through(),
                                         Keeping.of(context.catalog(), values.table())
                                                 .accepted()),
-                                lost.expired(), lost.forgotten(), lost.voidThrough()))); }
+                                lost.expired(),
+                                lost.forgotten(),
+                                lost.voidThrough())));
+    }
 
     private List<ValueFile> here(Listing listing) {
         return listing.files().stream().filter(file -> folder.has(file.name())).toList();

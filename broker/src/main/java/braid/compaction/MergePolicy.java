@@ -40,8 +40,8 @@ final class MergePolicy {
      * Returns whether all files must be rewritten, because retention has passed a change that may have replaced or deleted a value, or a
      * row has expired. Any row of a later file may replace one. That rewrite takes in all that is flushed, so it comes once in a retention.
      */
-static boolean isErasureDue(List<ValueFile> files, long trimmedThrough, Horizon horizon) {
+    static boolean isErasureDue(List<ValueFile> files, long trimmedThrough, Horizon horizon) {
         return files.stream().anyMatch(file -> file.firstDelete() <= trimmedThrough || horizon.hasPassedSomeOf(file))
-|| files.stream().skip(1).anyMatch(file -> file.firstStamp() <= trimmedThrough);
+                || files.stream().skip(1).anyMatch(file -> file.firstStamp() <= trimmedThrough);
     }
 }

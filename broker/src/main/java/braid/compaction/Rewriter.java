@@ -1,7 +1,5 @@
 package braid.compaction;
 
-import braid.model.CompactionRules;
-import braid.latest.Horizon;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -15,12 +13,14 @@ import braid.config.NodeConfig;
 import braid.host.HeapShare;
 import braid.host.Host;
 import braid.host.Worker;
+import braid.latest.Horizon;
 import braid.latest.KeyTable;
 import braid.latest.Rewrite;
 import braid.latest.ValueFile;
 import braid.latest.ValueImport;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.CompactionRules;
 import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
 import braid.model.Piece;
@@ -88,10 +88,10 @@ final class Rewriter {
     /** What a rewrite has left. */
     private record Made(Optional<ValueFile> file, Rewrite.GivenUp givenUp) {}
 
-private final NodeContext context;
+    private final NodeContext context;
     private final ValueFolder folder;
     private final ValueHandover handover;
-private final SnapshotHolds holds;
+    private final SnapshotHolds holds;
 
     private final Map<Lane, JobLimit> limits = new EnumMap<>(Lane.class);
     private final Map<Lane, KeyTable> keyTables = new EnumMap<>(Lane.class);
@@ -99,7 +99,7 @@ private final SnapshotHolds holds;
     private long bytesWritten;
 
     Rewriter(NodeContext context, ValueFolder folder, ValueHandover handover, SnapshotHolds holds) {
-this.holds = holds;
+        this.holds = holds;
         this.context = context;
         this.folder = folder;
         this.handover = handover;
@@ -128,13 +128,15 @@ this.holds = holds;
                         });
                     })
                     // An acceptance that this node has not heard of must not seem to cover a later record.
-                    .thenCompose(made -> keyless.get() == Long.MAX_VALUE ? CompletableFuture.completedFuture(made) : context.catalog().refresh().thenApply(fresh -> made))
+                    .thenCompose(made -> keyless.get() == Long.MAX_VALUE
+                            ? CompletableFuture.completedFuture(made)
+                            : context.catalog().refresh().thenApply(fresh -> made))
                     .thenCompose(made -> list(
                             claim,
                             made.file,
                             listing -> withLosses(withKeyless(listing, values, keyless.get()), claim, made)
                                     .replacing(List.of(), made.file.orElse(null), through[0])))
-.exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
                             : CompletableFuture.failedFuture(error));
         });
@@ -153,7 +155,8 @@ this.holds = holds;
                     .thenCompose(made -> list(
                             claim,
                             made.file,
-                            listing -> withLosses(listing, claim, made).replacing(inputs, made.file.orElse(null), Stamps.NONE)));
+                            listing -> withLosses(listing, claim, made)
+                                    .replacing(inputs, made.file.orElse(null), Stamps.NONE)));
         });
     }
 
@@ -178,10 +181,14 @@ this.holds = holds;
         long lastExpired = expired.stream().mapToLong(Position::stamp).reduce(Stamps.NONE, Math::max);
         return lastExpired == Stamps.NONE
                 ? noted
-                : noted.withFound(new Gap(lastExpired, Keeping.of(context.catalog(), values.table()).accepted(), false, false));
+                : noted.withFound(new Gap(
+                        lastExpired,
+                        Keeping.of(context.catalog(), values.table()).accepted(),
+                        false,
+                        false));
     }
 
-/** The first record without a key since the operator's last acceptance decides which snapshots are refused. */
+    /** The first record without a key since the operator's last acceptance decides which snapshots are refused. */
     private Listing withKeyless(Listing listing, TableValues values, long stamp) {
         if (stamp == Long.MAX_VALUE) {
             return listing;
@@ -237,8 +244,9 @@ this.holds = holds;
                 });
     }
 
-    private CompletableFuture<Made> make(Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
-claim.requireHeld();
+    private CompletableFuture<Made> make(
+            Claim claim, boolean isOldest, BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
+        claim.requireHeld();
         Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
         Rewrite.Target target = new Rewrite.Target(
@@ -249,17 +257,18 @@ claim.requireHeld();
                 claim.values.horizon(context.catalog()),
                 claim.values.shard().erased());
         int version = claim.values.shard().registers().version();
-CompletableFuture<Made> made = worker.submit(() -> begin.apply(target, keys))
+        CompletableFuture<Made> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
                             return worker.submit(rewrite::step);
                         })
                         .thenCompose(done -> worker.submit(() -> new Made(
-                                Optional.ofNullable(rewrite.finish()).map(file -> file.inVersion(version)), rewrite.givenUp()))));
+                                Optional.ofNullable(rewrite.finish()).map(file -> file.inVersion(version)),
+                                rewrite.givenUp()))));
         return folder.track(claim.name, worker, made, result -> result.file.isPresent());
     }
 
-/** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
+    /** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
     private CompletableFuture<Long> passTrimmed(Claim claim) {
         TableValues values = claim.values;
         return values.lastTrimmed()
@@ -275,7 +284,7 @@ CompletableFuture<Made> made = worker.submit(() -> begin.apply(target, keys))
     private CompletableFuture<Long> inherit(Claim claim, long through) {
         Worker worker = folder.worker(TableValues.nameOf(Lane.MERGE));
         int version = claim.values.shard().registers().version();
-ValueImport file = new ValueImport(folder.disk(), claim.name);
+        ValueImport file = new ValueImport(folder.disk(), claim.name);
         CompletableFuture<Legacy> fetched = handover.fetch(claim.values, pieces -> {
             claim.requireHeld();
             ErasedKeys erased = claim.values.shard().erased();
@@ -288,7 +297,8 @@ ValueImport file = new ValueImport(folder.disk(), claim.name);
                         claim.name,
                         worker,
                         fetched.thenCompose(legacy -> inheritAges(claim.values, legacy))
-                                .thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()).map(made -> made.inVersion(version)))),
+                                .thenCompose(all -> worker.submit(
+                                        () -> Optional.ofNullable(file.finish()).map(made -> made.inVersion(version)))),
                         Optional::isPresent)
                 .thenCompose(made -> list(
                         claim,
@@ -299,7 +309,8 @@ ValueImport file = new ValueImport(folder.disk(), claim.name);
                                         listing.discarded(),
                                         fetched.join().gap(),
                                         List.of())
-                                .withExpired(fetched.join().expired()).withForgotten(version >= 9 ? fetched.join().forgotten() : List.of())));
+                                .withExpired(fetched.join().expired())
+                                .withForgotten(version >= 9 ? fetched.join().forgotten() : List.of())));
     }
 
     private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {

@@ -1,15 +1,16 @@
 package braid.compaction;
 
-import braid.latest.SnapshotPoints;
-import braid.model.ErrorCode;
-import braid.link.Futures;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.List;
 import braid.host.Loop;
+import braid.latest.SnapshotPoints;
+import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.shard.Shard;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
 /**
  * The snapshots whose stamps are being chosen, in the shards that this node leads. Meanwhile rewrites keep every value that is replaced.
  * That takes moments, so it is not in the log: a snapshot whose hold is lost begins anew.
@@ -36,7 +37,8 @@ final class SnapshotHolds {
     long hold(Shard shard, long snapshot, List<Integer> tables) {
         return holds.computeIfAbsent(
                         Key.of(shard, snapshot),
-                        key -> new Hold(tables, shard.closedStamp(), loop.schedule(LIFE_MICROS, () -> holds.remove(key))))
+                        key -> new Hold(
+                                tables, shard.closedStamp(), loop.schedule(LIFE_MICROS, () -> holds.remove(key))))
                 .from;
     }
 
@@ -45,7 +47,8 @@ final class SnapshotHolds {
         Key key = Key.of(shard, snapshot);
         Hold hold = holds.get(key);
         if (hold == null || stamp < hold.from) {
-            return Futures.refused(ErrorCode.CONFLICT, "Shard " + shard.id() + " has given up the moment of the snapshot.");
+            return Futures.refused(
+                    ErrorCode.CONFLICT, "Shard " + shard.id() + " has given up the moment of the snapshot.");
         }
         hold.expiry.cancel();
         return job.get().whenComplete((logged, failure) -> holds.remove(key));
@@ -54,7 +57,8 @@ final class SnapshotHolds {
     /** Returns the stamps as of which a rewrite that begins now must keep a table's values. */
     SnapshotPoints pointsOf(TableValues values) {
         long from = holds.entrySet().stream()
-                .filter(each -> each.getKey().shard == values.shard() && each.getValue().tables.contains(values.table()))
+                .filter(each -> each.getKey().shard == values.shard()
+                        && each.getValue().tables.contains(values.table()))
                 .mapToLong(each -> each.getValue().from)
                 .reduce(Long.MAX_VALUE, Math::min);
         return from == Long.MAX_VALUE ? values.points() : values.points().with(from, Long.MAX_VALUE);

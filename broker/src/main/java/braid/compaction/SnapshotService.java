@@ -1,10 +1,5 @@
 package braid.compaction;
 
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import braid.compaction.CompactionProtocol.FlushedValues;
-import braid.compaction.CompactionProtocol.FlushValues;
-import braid.compaction.CompactionProtocol.KeepSnapshot;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -12,6 +7,9 @@ import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ExportedValues;
+import braid.compaction.CompactionProtocol.FlushValues;
+import braid.compaction.CompactionProtocol.FlushedValues;
+import braid.compaction.CompactionProtocol.KeepSnapshot;
 import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.compaction.CompactionProtocol.RequireComplete;
@@ -34,6 +32,8 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /** A shard leader's part in snapshots: it reserves their stamps, and reads their rows. */
 final class SnapshotService {
@@ -45,10 +45,10 @@ final class SnapshotService {
 
     private final Compactor compactor;
     private final ValueReader reader;
-private final SnapshotHolds holds;
+    private final SnapshotHolds holds;
 
     SnapshotService(NodeContext context, Shards shards, ValueReader reader, Compactor compactor, SnapshotHolds holds) {
-this.holds = holds;
+        this.holds = holds;
         this.context = context;
         this.shards = shards;
         this.reader = reader;
@@ -57,8 +57,8 @@ this.holds = holds;
 
     void start() {
         shards.serve(ReserveSnapshot.class, this::reserve);
-shards.serve(KeepSnapshot.class, this::keep);
-shards.serve(FlushValues.class, this::flush);
+        shards.serve(KeepSnapshot.class, this::keep);
+        shards.serve(FlushValues.class, this::flush);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
         shards.serve(ExportValues.class, this::export);
@@ -81,7 +81,8 @@ shards.serve(FlushValues.class, this::flush);
                 .thenComposeAsync(
                         closed -> request.snapshot() == 0
                                 ? reserveSpan(tables, closed)
-                                : completedFuture(new SnapshotReserved(holds.hold(shard, request.snapshot(), request.tables()), Long.MAX_VALUE)),
+                                : completedFuture(new SnapshotReserved(
+                                        holds.hold(shard, request.snapshot(), request.tables()), Long.MAX_VALUE)),
                         context.loop());
     }
 
@@ -91,7 +92,8 @@ shards.serve(FlushValues.class, this::flush);
         Supplier<List<Registers.Put>> puts = () -> tables.stream()
                 .map(values -> values.toSet(values.points().with(point, point)))
                 .toList();
-        return holds.replace(shard, request.snapshot(), point, () -> tables.get(0).update(puts, context.loop()))
+        return holds.replace(
+                        shard, request.snapshot(), point, () -> tables.get(0).update(puts, context.loop()))
                 .thenApply(logged -> {
                     beginFlushes(tables, Math.min(point, logged));
                     return new Done();
@@ -99,7 +101,9 @@ shards.serve(FlushValues.class, this::flush);
     }
 
     private CompletableFuture<SnapshotReserved> reserveSpan(List<TableValues> tables, long closed) {
-        return (toReserve(tables).isEmpty() ? completedFuture(closed) : tables.get(0).update(() -> toReserve(tables), context.loop()))
+        return (toReserve(tables).isEmpty()
+                        ? completedFuture(closed)
+                        : tables.get(0).update(() -> toReserve(tables), context.loop()))
                 .thenApply(from -> {
                     beginFlushes(tables, from);
                     return new SnapshotReserved(
@@ -113,14 +117,15 @@ shards.serve(FlushValues.class, this::flush);
 
     /** All shards flush at once, and not each when the reader comes to it. */
     private void beginFlushes(List<TableValues> tables, long through) {
-        tables.forEach(values -> Futures.whenDone(context.loop(), compactor.flushThrough(values, through), done -> {}, refusal -> {}));
+        tables.forEach(values ->
+                Futures.whenDone(context.loop(), compactor.flushThrough(values, through), done -> {}, refusal -> {}));
     }
 
     private static List<TableValues> valuesOf(Shard shard, List<Integer> tables) {
         return tables.stream().map(table -> new TableValues(shard, table)).toList();
     }
 
-private static List<Registers.Put> toReserve(List<TableValues> tables) {
+    private static List<Registers.Put> toReserve(List<TableValues> tables) {
         Shard shard = tables.get(0).shard();
         long from = shard.closedStamp();
         return tables.stream()
@@ -171,7 +176,9 @@ private static List<Registers.Put> toReserve(List<TableValues> tables) {
                 .thenComposeAsync(closed -> requireFlushed(values, request.through()), context.loop())
                 .thenCompose(flushed -> {
                     Gap loss = values.unacceptedLoss(context.catalog());
-                    return (loss != null && request.voidsOlder() ? voidThrough(values, loss.through()) : completedFuture(null))
+                    return (loss != null && request.voidsOlder()
+                                    ? voidThrough(values, loss.through())
+                                    : completedFuture(null))
                             .thenApply(gone -> new FlushedValues(loss != null));
                 });
     }
@@ -181,13 +188,15 @@ private static List<Registers.Put> toReserve(List<TableValues> tables) {
         return values.update(() -> values.toVoidThrough(stamp), context.loop()).thenApply(logged -> {
             if (values.files().stream().anyMatch(file -> file.firstStamp() <= stamp)) {
                 throw new BraidException(
-                        ErrorCode.BUSY, "Shard " + values.shard().id() + " is still removing the values from before the loss.", 1_000);
+                        ErrorCode.BUSY,
+                        "Shard " + values.shard().id() + " is still removing the values from before the loss.",
+                        1_000);
             }
             return logged;
         });
     }
 
-/** A table that keeps no values would never be flushed. */
+    /** A table that keeps no values would never be flushed. */
     private CompletableFuture<Void> requireFlushed(TableValues values, long point) {
         Catalog catalog = context.catalog();
         return (values.areKept(catalog) ? CompletableFuture.<Void>completedFuture(null) : catalog.refresh())
@@ -201,7 +210,7 @@ private static List<Registers.Put> toReserve(List<TableValues> tables) {
                 });
     }
 
-private BraidException stillCompacting(Shard shard) {
+    private BraidException stillCompacting(Shard shard) {
         BraidException full = shards.lackOfRoom(shard);
         return full != null
                 ? full
@@ -218,7 +227,10 @@ private BraidException stillCompacting(Shard shard) {
         }
         TableValues values =
                 new TableValues(shard, PartitionIds.table(request.after().partition()));
-        if (!isReserved(values, point)) { return refuseUnreserved(values, point); } return reader.awaitFlush(values, point)
+        if (!isReserved(values, point)) {
+            return refuseUnreserved(values, point);
+        }
+        return reader.awaitFlush(values, point)
                 .thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
     }
@@ -245,7 +257,7 @@ private BraidException stillCompacting(Shard shard) {
                             gap,
                             listing == null ? List.of() : listing.expired(),
                             values.ages().through(end),
-listing == null ? List.of() : listing.forgotten());
+                            listing == null ? List.of() : listing.forgotten());
                     return reader.read(
                                     shard,
                                     new SnapshotScan.Query(
@@ -253,8 +265,8 @@ listing == null ? List.of() : listing.forgotten());
                                             request.after(),
                                             request.endPartition(),
                                             List.of(),
-// An acceptance of the loss will go by the rows' stamps.
-request.isOfLog() || values.unacceptedLoss(context.catalog()) != null))
+                                            // An acceptance of the loss will go by the rows' stamps.
+                                            request.isOfLog() || values.unacceptedLoss(context.catalog()) != null))
                             .thenApply(rows -> new ExportedValues(rows, legacy));
                 }));
     }
@@ -297,18 +309,21 @@ request.isOfLog() || values.unacceptedLoss(context.catalog()) != null))
                 || values.isReleased()
                 || catalog.shardMap().standsIn(values.shard().id(), point);
         return values.lastTrimmed()
-                .thenCompose(trimmed -> (hasExpired.test(trimmed) ? CompletableFuture.<Void>completedFuture(null) : catalog.refresh()).thenCompose(known -> {
-                    boolean isGivenUp = hasExpired.test(trimmed);
-if (catalog.droppedTables().contains(values.table())) {
-                        return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
-                    }
-                    return Futures.refused(
-                            isGivenUp ? ErrorCode.CURSOR_EXPIRED : ErrorCode.CURSOR_UNSAFE,
-                            (isGivenUp
-                                            ? "Cannot read on in the snapshot of %s: retention has removed later changes, or the table has given up its latest values."
-                                            : "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again.")
-                                    .formatted(catalog.dates().timeOf(point)));
-                }));
+                .thenCompose(trimmed -> (hasExpired.test(trimmed)
+                                ? CompletableFuture.<Void>completedFuture(null)
+                                : catalog.refresh())
+                        .thenCompose(known -> {
+                            boolean isGivenUp = hasExpired.test(trimmed);
+                            if (catalog.droppedTables().contains(values.table())) {
+                                return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
+                            }
+                            return Futures.refused(
+                                    isGivenUp ? ErrorCode.CURSOR_EXPIRED : ErrorCode.CURSOR_UNSAFE,
+                                    (isGivenUp
+                                                    ? "Cannot read on in the snapshot of %s: retention has removed later changes, or the table has given up its latest values."
+                                                    : "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again.")
+                                            .formatted(catalog.dates().timeOf(point)));
+                        }));
     }
 
     /** Refuses if the table may lack keys at a stamp. It goes by this node's copy of the catalog only if that has no objection. */
@@ -348,10 +363,16 @@ if (catalog.droppedTables().contains(values.table())) {
                 throw new BraidException(
                         ErrorCode.CONFLICT,
                         ("A snapshot of table '%1$s' would be incomplete: retention has removed changes up to %2$s whose values are not"
- + " kept. Write every key again, then run 'braid table set %1$s --keep latest --complete'.%3$s")
+                                        + " kept. Write every key again, then run 'braid table set %1$s --keep latest --complete'.%3$s")
                                 .formatted(
-                                        values.nameIn(catalog), catalog.dates().timeOf(through),
-                                        gap != null && gap.isLoss() && Keeping.of(catalog, values.table()).isForSnapshots() ? " That removes the older values, which the lost changes may have replaced." : ""));
+                                        values.nameIn(catalog),
+                                        catalog.dates().timeOf(through),
+                                        gap != null
+                                                        && gap.isLoss()
+                                                        && Keeping.of(catalog, values.table())
+                                                                .isForSnapshots()
+                                                ? " That removes the older values, which the lost changes may have replaced."
+                                                : ""));
             }
         });
     }

@@ -1,7 +1,5 @@
 package braid.compaction;
 
-import java.util.Collections;
-import braid.wire.Since;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -31,8 +29,10 @@ import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import braid.wire.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -77,7 +77,10 @@ public record TableValues(Shard shard, int table) {
             List<ValueFile> files,
             long through,
             long discarded,
-            @Nullable Gap gap, List<Position> expired, @Since(9) List<Position> forgotten, @Since(9) long voidThrough) {
+            @Nullable Gap gap,
+            List<Position> expired,
+            @Since(9) List<Position> forgotten,
+            @Since(9) long voidThrough) {
         public Listing(List<ValueFile> files, long through, long discarded, @Nullable Gap gap, List<Position> expired) {
             this(files, through, discarded, gap, expired, List.of(), Stamps.NONE);
         }
@@ -114,18 +117,26 @@ public record TableValues(Shard shard, int table) {
         }
 
         static @Nullable Position lastIn(List<Position> lasts, long partition) {
-            return lasts.stream().filter(each -> each.partition() == partition).findAny().orElse(null);
+            return lasts.stream()
+                    .filter(each -> each.partition() == partition)
+                    .findAny()
+                    .orElse(null);
         }
 
         private static List<Position> lastOfEach(List<Position> some, List<Position> more) {
             SortedMap<Long, Position> last = new TreeMap<>();
             Stream.concat(some.stream(), more.stream())
-                    .forEach(each -> last.merge(each.partition(), each, (one, other) -> new Position(
-                            Math.max(one.stamp(), other.stamp()), one.partition(), Math.max(one.sequence(), other.sequence()))));
+                    .forEach(each -> last.merge(
+                            each.partition(),
+                            each,
+                            (one, other) -> new Position(
+                                    Math.max(one.stamp(), other.stamp()),
+                                    one.partition(),
+                                    Math.max(one.sequence(), other.sequence()))));
             return List.copyOf(last.values());
         }
 
-/** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
+        /** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
         Listing replacing(List<ValueFile> old, @Nullable ValueFile made, long newThrough) {
             List<ValueFile> all = new ArrayList<>(files);
             int place = old.isEmpty() ? all.size() : all.indexOf(old.get(0));
@@ -164,7 +175,7 @@ public record TableValues(Shard shard, int table) {
         }
     }
 
-/** Returns the files that a replica will list once its whole log is applied. */
+    /** Returns the files that a replica will list once its whole log is applied. */
     static List<ValueFile> loggedFilesIn(Shard shard) {
         return loggedListingsIn(shard).stream()
                 .flatMap(listing -> listing.files.stream())
@@ -315,7 +326,9 @@ public record TableValues(Shard shard, int table) {
     /** Returns whether the values leave the files when they pass their topic's retention. */
     boolean expire(Catalog catalog) {
         CompactionRules rules = compaction(catalog);
-        return rules != null && rules.valueMillis() != CompactionRules.FOR_EVER && !Keeping.of(catalog, table).isHeld();
+        return rules != null
+                && rules.valueMillis() != CompactionRules.FOR_EVER
+                && !Keeping.of(catalog, table).isHeld();
     }
 
     /**
@@ -327,13 +340,15 @@ public record TableValues(Shard shard, int table) {
         Listing listing = listing();
         long lapsed = listing == null ? Stamps.NONE : listing.voidThrough;
         if (rules == null) {
-            return new Horizon(isPinned(catalog) ? trimmedThrough() : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false);
+            return new Horizon(
+                    isPinned(catalog) ? trimmedThrough() : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false);
         }
         Horizon byAge = (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
-        return new Horizon(byAge.tombstonesThrough(), expire(catalog) ? Math.max(lapsed, byAge.valuesThrough()) : lapsed, true);
+        return new Horizon(
+                byAge.tombstonesThrough(), expire(catalog) ? Math.max(lapsed, byAge.valuesThrough()) : lapsed, true);
     }
 
-/** Returns the stamp at or below which the log has trimmed the table. */
+    /** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
     }
@@ -403,7 +418,7 @@ public record TableValues(Shard shard, int table) {
         return gap != null && gap.isLoss ? gap : null;
     }
 
-/** Returns what makes the snapshot of a stamp incomplete. A later record without a key follows it as an ordinary change. */
+    /** Returns what makes the snapshot of a stamp incomplete. A later record without a key follows it as an ordinary change. */
     @Nullable
     Gap gapAt(long point, Catalog catalog) {
         Gap gap = unacceptedGap(catalog);
@@ -464,10 +479,13 @@ public record TableValues(Shard shard, int table) {
     /** Gives up the rows up to a stamp, and all snapshots. */
     List<Registers.Put> toVoidThrough(long stamp) {
         Listing listing = listing();
-        return Stream.concat(Stream.of(toSet(SnapshotPoints.NONE)), Stream.ofNullable(listing).map(known -> toSet(known.withVoid(stamp)))).toList();
+        return Stream.concat(
+                        Stream.of(toSet(SnapshotPoints.NONE)),
+                        Stream.ofNullable(listing).map(known -> toSet(known.withVoid(stamp))))
+                .toList();
     }
 
-Registers.Put toUnlist() {
+    Registers.Put toUnlist() {
         return new Registers.Put(keyOf("files"), versionOf("files"), null);
     }
 

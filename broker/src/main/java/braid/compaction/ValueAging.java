@@ -52,10 +52,11 @@ final class ValueAging {
 
     /** Those that an operator keeps stay in the files, and only new consumers begin after them. */
     private boolean hasValuesToAge(TableValues values, CompactionRules rules) {
-        return rules.valueMillis() != FOR_EVER && (values.expire(context.catalog()) || values.ages().lapsedThrough(rules) < values.through());
+        return rules.valueMillis() != FOR_EVER
+                && (values.expire(context.catalog()) || values.ages().lapsedThrough(rules) < values.through());
     }
 
-void round() {
+    void round() {
         counting.keySet().removeIf(values -> !isLed.test(values.shard()));
         new LinkedHashMap<>(counting).forEach((values, count) -> {
             CompactionRules rules = values.compaction(context.catalog());

@@ -112,7 +112,10 @@ final class ValueHandover {
                         .map(Legacy::ages)
                         .reduce(ValueAges::commonWith)
                         .orElse(ValueAges.NONE),
-legacies.stream().flatMap(each -> each.forgotten().stream()).distinct().toList());
+                legacies.stream()
+                        .flatMap(each -> each.forgotten().stream())
+                        .distinct()
+                        .toList());
     }
 
     /** Has an ended shard give up a table's files, if its successors have the values and no snapshot needs them here. */

@@ -1,14 +1,14 @@
 package braid.compaction;
 
-import braid.catalog.Keeping;
-import braid.compaction.CompactionProtocol.ValueLogFacts;
-import braid.compaction.CompactionProtocol.DescribeValueLog;
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
 import braid.catalog.Schema;
+import braid.compaction.CompactionProtocol.DescribeValueLog;
 import braid.compaction.CompactionProtocol.FindLastValue;
 import braid.compaction.CompactionProtocol.FindValueStart;
 import braid.compaction.CompactionProtocol.ReadValueLog;
 import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.CompactionProtocol.ValueLogFacts;
 import braid.compaction.CompactionProtocol.ValueSequence;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
@@ -41,7 +41,7 @@ final class ValueLogService {
         shards.serve(ReadValueLog.class, service::read);
         shards.serve(FindValueStart.class, service::findStart);
         shards.serve(FindLastValue.class, service::findLast);
-shards.serve(DescribeValueLog.class, service::describe);
+        shards.serve(DescribeValueLog.class, service::describe);
     }
 
     private CompletableFuture<SnapshotRows> read(Shard shard, ReadValueLog request) {
@@ -93,7 +93,7 @@ shards.serve(DescribeValueLog.class, service::describe);
         });
     }
 
-/** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
+    /** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
     private <T> CompletableFuture<T> withValues(
             Shard shard, long partition, long through, Function<TableValues, CompletableFuture<T>> read) {
         TableValues values = new TableValues(shard, PartitionIds.table(partition));
@@ -120,7 +120,7 @@ shards.serve(DescribeValueLog.class, service::describe);
 
     private void requireNoLoss(TableValues values) {
         Gap gap = values.unacceptedLoss(catalog);
-if (gap != null) {
+        if (gap != null) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("Compacted topic %1$s has lost records from up to %2$s, as a forced recovery or a restore can cause. Write every key again,"
@@ -131,7 +131,7 @@ if (gap != null) {
                                     Keeping.of(catalog, values.table()).isForSnapshots()
                                             ? "That removes the older records, which the lost ones may have replaced."
                                             : "That serves the older records too, though lost ones may have replaced or deleted them. To remove them, first run it without --complete."));
-}
+        }
     }
 
     private CompletableFuture<Long> lastThrough(TableValues values, long partition, long stamp) {

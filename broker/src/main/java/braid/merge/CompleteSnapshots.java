@@ -1,22 +1,23 @@
 package braid.merge;
 
-import braid.peer.NodeContext;
-import braid.host.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.stream.Stream;
-import braid.model.View;
-import braid.catalog.Keeping;
+
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
 import braid.compaction.CompactionProtocol.RequireComplete;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.model.ShardMap;
 import braid.model.Table;
+import braid.model.View;
 import braid.peer.Leaders;
+import braid.peer.NodeContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether a snapshot is right, as far as a stream's own shards cannot tell. A record without a key, such as a TRUNCATE, lies in
@@ -24,12 +25,12 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CompleteSnapshots {
     private static final int MOST_REMEMBERED = 256;
-private static final long PATIENCE_MICROS = 300_000;
+    private static final long PATIENCE_MICROS = 300_000;
 
     private record Snapshot(List<Integer> tables, long stamp) {}
 
     private final Loop loop;
-private final Leaders leaders;
+    private final Leaders leaders;
     private final Catalog catalog;
     private final Map<Snapshot, CompletableFuture<Void>> answers = new LinkedHashMap<>();
 
@@ -49,12 +50,15 @@ private final Leaders leaders;
         Runnable check = () -> {
             if (views.stream().anyMatch(view -> view.stream() >= View.WHOLE_FEED)) {
                 feed.tables().stream()
-                        .filter(table -> table.pinned() && Keeping.of(catalog, table.id()).latest())
+                        .filter(table -> table.pinned()
+                                && Keeping.of(catalog, table.id()).latest())
                         .flatMap(table -> Stream.ofNullable(catalog.feed(table.id())))
                         .forEach(own -> Keeping.of(catalog, own.id()).keyFacts().requireOnePartitionEach(own));
             }
         };
-        return completedFuture(null).thenRun(check).exceptionallyCompose(objection -> catalog.refresh().thenRun(check));
+        return completedFuture(null)
+                .thenRun(check)
+                .exceptionallyCompose(objection -> catalog.refresh().thenRun(check));
     }
 
     /** Call it only with a stamp that a shard has closed, since the others close it too. */
@@ -73,13 +77,16 @@ private final Leaders leaders;
 
     /** While the catalog is down any table may. Only the catalog knows whether the keys of a pinned table have moved. */
     private CompletableFuture<List<Integer>> mayHaveKeyless(List<Integer> tables, Feed feed) {
-        return (feed.tables().stream().anyMatch(Table::pinned) ? catalog.refresh().thenApply(fresh -> true) : refreshSoon())
+        return (feed.tables().stream().anyMatch(Table::pinned)
+                        ? catalog.refresh().thenApply(fresh -> true)
+                        : refreshSoon())
                 .thenApply(isFresh -> tables.stream()
-                        .filter(table -> !isFresh || !Keeping.of(catalog, table).keyFacts().areAllKeyed(catalog))
+                        .filter(table -> !isFresh
+                                || !Keeping.of(catalog, table).keyFacts().areAllKeyed(catalog))
                         .toList());
     }
 
-private CompletableFuture<Void> ask(List<Integer> tables, Feed feed, ShardMap map, long stamp) {
+    private CompletableFuture<Void> ask(List<Integer> tables, Feed feed, ShardMap map, long stamp) {
         List<Integer> shards = tables.isEmpty() ? List.of() : feed.shardsOfTables(map.at(stamp));
         return Futures.all(shards.stream()
                         .map(shard -> leaders.call(new RequireComplete(shard, tables, stamp, 0, Long.MAX_VALUE)))

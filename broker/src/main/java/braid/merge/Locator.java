@@ -280,7 +280,7 @@ public final class Locator {
     /** The reader starts just below the snapshot's stamp, since the rows have that stamp. */
     private CompletableFuture<Located> snapshot(Feed feed, ShardMap map, List<View> views, BitSet shards) {
         return CompleteSnapshots.requireKeysInPlace(context.catalog(), feed, views)
-    .thenCompose(inPlace -> SnapshotStamps.reserve(context, feed, shards))
+                .thenCompose(inPlace -> SnapshotStamps.reserve(context, feed, shards))
                 .thenCompose(stamp -> closePast(stamp, feed, map, views, shards)
                         .thenApply(epochs -> new Located(stamp - 1, 0, -stamp, List.of())));
     }

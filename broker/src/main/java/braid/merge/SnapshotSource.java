@@ -1,7 +1,5 @@
 package braid.merge;
 
-import braid.shard.ShardProtocol.ReadRegisters;
-import braid.shard.Fences;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -19,6 +17,8 @@ import braid.model.Position;
 import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
+import braid.shard.Fences;
+import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.move.MoveProtocol.ReadCursorEpoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ final class SnapshotSource implements PageSource {
                 epoch -> lineage = lineage.withEpoch(epoch));
     }
 
-@Override
+    @Override
     public void release(int weight) {
         credit += weight;
         goOn();
@@ -113,14 +113,19 @@ final class SnapshotSource implements PageSource {
         } else if (feed == null || !view.existsIn(feed)) {
             return catalog.refresh();
         }
-        return complete.refreshSoon().thenCompose(isFresh -> isFresh
-                ? completedFuture(null)
-                : context.leaders()
-                        .call(new ReadRegisters(view.homeIn(feed, catalog.shardMap().now()), Fences.prefix(feed.id(), view.stream())))
-                        .thenCompose(fences -> Fences.limit(fences.registers(), feed.settled()) > point ? completedFuture(null) : catalog.refresh()));
+        return complete.refreshSoon()
+                .thenCompose(isFresh -> isFresh
+                        ? completedFuture(null)
+                        : context.leaders()
+                                .call(new ReadRegisters(
+                                        view.homeIn(feed, catalog.shardMap().now()),
+                                        Fences.prefix(feed.id(), view.stream())))
+                                .thenCompose(fences -> Fences.limit(fences.registers(), feed.settled()) > point
+                                        ? completedFuture(null)
+                                        : catalog.refresh()));
     }
 
-/** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
+    /** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
     private CompletableFuture<Integer> plan(Feed feed, ShardMap map) {
         if (view.followsLayouts() && point <= feed.horizonOf(view.stream())) {
             throw feed.behindHorizon(view.stream(), context.catalog().dates());
@@ -144,7 +149,8 @@ final class SnapshotSource implements PageSource {
                 .filter(range -> position.isBefore(point, range.end, 0))
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);
-        // A cursor past the start was given after the check, and a stream that a later resize has added has no row to be wrong.
+        // A cursor past the start was given after the check, and a stream that a later resize has added has no row to
+        // be wrong.
         boolean needsCheck = position.stamp() < point && !unread.isEmpty();
         return Futures.all(asked)
                 .thenCompose(closed -> needsCheck ? complete.require(feed, view, map, point) : completedFuture(null))

@@ -143,7 +143,7 @@ public final class ChangeFormat {
         return in.readFixed(in.readLength());
     }
 
-/** Moves the window onto the reader's next change, and the reader past it. */
+    /** Moves the window onto the reader's next change, and the reader past it. */
     public void read(ByteReader in) {
         array = in.array();
         start = in.position();

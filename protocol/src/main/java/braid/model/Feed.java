@@ -273,7 +273,7 @@ public record Feed(
         return List.copyOf(partitionsOf(View.WHOLE_FEED, layout(), owners).keySet());
     }
 
-/** Returns whether Kafka clients can use this feed. */
+    /** Returns whether Kafka clients can use this feed. */
     public boolean hasTopic() {
         return prefixes.isEmpty() && !isWithheld;
     }

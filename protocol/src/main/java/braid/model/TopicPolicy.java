@@ -60,13 +60,15 @@ public record TopicPolicy(
     /** Returns for how long no record may be compacted. */
     public long uncompactedMillis() {
         try {
-            return compaction == null ? 0 : Long.parseLong(valueOf("min.compaction.lag.ms").orElse("0"));
+            return compaction == null
+                    ? 0
+                    : Long.parseLong(valueOf("min.compaction.lag.ms").orElse("0"));
         } catch (NumberFormatException notFromKafka) {
             return 0;
         }
     }
 
-/** Returns whether compacted values would expire within a history of so long. */
+    /** Returns whether compacted values would expire within a history of so long. */
     public boolean expiresValuesWithin(TableRetention history, long clusterMillis) {
         return compaction != null
                 && compaction.under(clusterMillis).valueMillis()

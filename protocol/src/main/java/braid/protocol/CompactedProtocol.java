@@ -1,12 +1,12 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Dates;
 import braid.model.Piece;
 import braid.model.TopicPolicy;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class CompactedProtocol implements Vocabulary.Protocol {
     public record CompactedPage(List<Piece> pieces, long reached, boolean isLast, int recoveries, Dates dates)
             implements Message {}
 
-/** Has the catalog note that a table may have a record without a key, before the first is saved. */
+    /** Has the catalog note that a table may have a record without a key, before the first is saved. */
     @Since(9)
     @Tag(2150)
     public record AllowKeyless(int table) implements Request<Done> {}

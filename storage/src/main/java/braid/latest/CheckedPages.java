@@ -89,7 +89,7 @@ public final class CheckedPages {
         }
     }
 
-int heldBytes() {
+    int heldBytes() {
         return buffer.length;
     }
 

@@ -11,7 +11,7 @@ import braid.wire.Bytes;
 final class CopiedDelete extends Rows {
     private CopiedDelete(Rows row, Bytes change) {
         ByteReader in = change.reader();
-partition = row.partition;
+        partition = row.partition;
         sequence = row.sequence;
         stamp = row.stamp;
         until = row.until;
@@ -33,7 +33,9 @@ partition = row.partition;
         return erased.mayCover(row.partition, row.stamp)
                         && erased.covers(
                                 row.partition, row.stamp, new Bytes(row.keyArray, row.keyOffset, row.keyLength))
-                ? erasing(row) : row; }
+                ? erasing(row)
+                : row;
+    }
 
     private static Rows erasing(Rows row) {
         ChangeFormat change = new ChangeFormat();

@@ -19,7 +19,7 @@ final class FileRows extends Rows {
     /** A merge has one of these for each file, so none keeps a buffer that a large row has made larger than this. */
     private static final int KEPT_BYTES = 256 << 10;
 
-/** One of the two compressed parts of a block. */
+    /** One of the two compressed parts of a block. */
     private record Part(Codec codec, int length, int rawLength) {
         static Part read(ByteReader header) {
             return new Part(Codec.of(header.readByte()), (int) header.readFixed(Integer.BYTES), (int)
@@ -66,9 +66,9 @@ final class FileRows extends Rows {
     @Override
     void next() {
         if (!keys.hasRemaining()) {
-sections = unlessLarge(sections);
-keyArray = unlessLarge(keyArray);
-keys = Bytes.EMPTY.reader();
+            sections = unlessLarge(sections);
+            keyArray = unlessLarge(keyArray);
+            keys = Bytes.EMPTY.reader();
             if (nextBlockAt == file.indexAt()) {
                 partition = PartitionIds.END;
                 return;
@@ -144,7 +144,8 @@ keys = Bytes.EMPTY.reader();
         byte[] into = buffer.length >= part.rawLength ? buffer : new byte[part.rawLength + part.rawLength / 8];
         part.codec.expand(pages.read(at, part.length), into, 0, part.rawLength);
         pages.shrinkTo(KEPT_BYTES);
-        return into; }
+        return into;
+    }
 
     private static byte[] unlessLarge(byte[] buffer) {
         return buffer.length > KEPT_BYTES ? Bytes.EMPTY.array() : buffer;

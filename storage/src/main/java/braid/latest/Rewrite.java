@@ -1,7 +1,7 @@
 package braid.latest;
 
-import braid.latest.ValueFileWriter.Delete;
 import braid.host.Disk;
+import braid.latest.ValueFileWriter.Delete;
 import braid.model.ErasedKeys;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -86,7 +86,7 @@ public final class Rewrite {
             } else if (row.isDelete && until == Rows.NEVER) {
                 onTombstone(row);
             }
-bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
+            bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
         }
         return rows.hasRow();
     }
@@ -94,7 +94,7 @@ bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
     /** Makes the file durable, or returns null if no row was needed. */
     public @Nullable ValueFile finish() throws IOException {
         settleLastDelete(PartitionIds.END);
-return writer.finish();
+        return writer.finish();
     }
 
     /** Call it after {@link #finish}. It names deletes only where Kafka's consumers might have wanted them. */
@@ -129,7 +129,7 @@ return writer.finish();
         lasts.add(new Position(row.stamp, row.partition, row.sequence));
     }
 
-/**
+    /**
      * A delete stays for as long as an earlier value of its key may, even if the key has been written again. Its {@linkplain
      * ValueFile#firstDelete stamp} is what has those values erased in time.
      */

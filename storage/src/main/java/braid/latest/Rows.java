@@ -53,7 +53,7 @@ abstract class Rows {
         return sectionsLength >= LARGE_BYTES;
     }
 
-/** Writes the change as far as the end of its key. */
+    /** Writes the change as far as the end of its key. */
     final void writeKey(ByteWriter out) {
         out.writeByte(flags);
         out.writeVarint(keyLength);

@@ -1,8 +1,8 @@
 package braid.latest;
 
-import java.util.Comparator;
 import braid.model.Stamps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -52,7 +52,7 @@ public record SnapshotPoints(List<Span> spans) {
         return new SnapshotPoints(all);
     }
 
-/** Gives up the points below a stamp. */
+    /** Gives up the points below a stamp. */
     public SnapshotPoints from(long stamp) {
         return new SnapshotPoints(spans.stream()
                 .filter(span -> span.through >= stamp)
@@ -74,7 +74,7 @@ public record SnapshotPoints(List<Span> spans) {
         return low < spans.size() && Math.max(from, spans.get(low).from) < until;
     }
 
-private static long gapBefore(List<Span> spans, int index) {
+    private static long gapBefore(List<Span> spans, int index) {
         return spans.get(index).from - spans.get(index - 1).through;
     }
 }

@@ -114,7 +114,7 @@ public final class SnapshotScan {
                 }
             }
         }
-if (body.size() > 0) {
+        if (body.size() > 0) {
             pieces.add(finish(piece));
         }
         if (isPastTheLog || !rows.hasRow()) {
@@ -146,7 +146,7 @@ if (body.size() > 0) {
         return body.size() - start;
     }
 
-private Piece finish(Piece.Builder piece) {
+    private Piece finish(Piece.Builder piece) {
         Piece finished = piece.build(body.view()).compressedForSending();
         body.clear();
         return finished;

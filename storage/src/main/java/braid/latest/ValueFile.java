@@ -18,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param timeLead no producer's timestamp is more milliseconds ahead of its row's stamp; 0 if that is not known
  */
 public record ValueFile(
-        Name name, long length, long indexAt, long rows, long firstDelete, long firstTombstone, long firstStamp, @Since(9) long timeLead) {
+        Name name,
+        long length,
+        long indexAt,
+        long rows,
+        long firstDelete,
+        long firstTombstone,
+        long firstStamp,
+        @Since(9) long timeLead) {
     /**
      * What a file is called.
      *
@@ -64,13 +71,17 @@ public record ValueFile(
         return CheckedPages.storedBytes(length);
     }
 
-/** Returns a time that no producer's timestamp exceeds in the rows up to a stamp. */
+    /** Returns a time that no producer's timestamp exceeds in the rows up to a stamp. */
     public long lastTimestampThrough(long stamp) {
-        return timeLead == 0 ? Long.MAX_VALUE : Math.min(timeLead, Long.MAX_VALUE - Stamps.toMillis(stamp)) + Stamps.toMillis(stamp);
+        return timeLead == 0
+                ? Long.MAX_VALUE
+                : Math.min(timeLead, Long.MAX_VALUE - Stamps.toMillis(stamp)) + Stamps.toMillis(stamp);
     }
 
     /** Returns this as a log of a cluster version can list it. */
     public ValueFile inVersion(int version) {
-        return version >= 9 ? this : new ValueFile(name, length, indexAt, rows, firstDelete, firstTombstone, firstStamp, 0);
+        return version >= 9
+                ? this
+                : new ValueFile(name, length, indexAt, rows, firstDelete, firstTombstone, firstStamp, 0);
     }
 }

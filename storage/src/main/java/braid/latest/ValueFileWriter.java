@@ -1,9 +1,9 @@
 package braid.latest;
 
-import braid.model.Stamps;
-import braid.model.ChangeFormat;
 import braid.host.Background;
 import braid.host.Disk;
+import braid.model.ChangeFormat;
+import braid.model.Stamps;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Codec;
@@ -44,7 +44,7 @@ final class ValueFileWriter {
         LAST_ROW
     }
 
-private record Indexed(long partitionBefore, long sequenceBefore, long offset) {}
+    private record Indexed(long partitionBefore, long sequenceBefore, long offset) {}
 
     private final ValueFile.Name name;
     private final UnfinishedFile file;
@@ -60,7 +60,7 @@ private record Indexed(long partitionBefore, long sequenceBefore, long offset) {
     private long firstDelete = Long.MAX_VALUE;
     private long firstTombstone = Long.MAX_VALUE;
     private long firstStamp = Long.MAX_VALUE;
-private long timeLead = 1;
+    private long timeLead = 1;
 
     private long partition;
     private long sequence;
@@ -84,7 +84,7 @@ private long timeLead = 1;
     }
 
     private void copy(Rows row, long until, Delete reason) throws IOException {
-if (keys.size() == 0) {
+        if (keys.size() == 0) {
             beginBlock();
         }
         keys.writeVarint(row.partition - partition);
@@ -101,7 +101,8 @@ if (keys.size() == 0) {
         firstDelete = Math.min(firstDelete, row.isDelete && reason == Delete.HIDES_VALUES ? stamp : until);
         firstTombstone = row.isDelete && reason == Delete.TOMBSTONE ? Math.min(firstTombstone, stamp) : firstTombstone;
         firstStamp = Math.min(firstStamp, stamp);
-long timestamp = ChangeFormat.timestampIn(row.flags, sections.view().array(), sections.size() - row.sectionsLength, row.sectionsLength);
+        long timestamp = ChangeFormat.timestampIn(
+                row.flags, sections.view().array(), sections.size() - row.sectionsLength, row.sectionsLength);
         timeLead = Math.max(timeLead, Math.max(0, timestamp) - Stamps.toMillis(stamp));
         if (keys.size() + sections.size() >= BLOCK_BYTES) {
             endBlock();
@@ -168,7 +169,7 @@ long timestamp = ChangeFormat.timestampIn(row.flags, sections.view().array(), se
         }
     }
 
-private Bytes compressAndDescribe(ByteWriter part) {
+    private Bytes compressAndDescribe(ByteWriter part) {
         Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());

@@ -1,6 +1,5 @@
 package braid.latest;
 
-import java.util.Base64;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -180,7 +180,7 @@ final class SnapshotScanTest {
         }
     }
 
-@Test
+    @Test
     void aFlippedBitIsNeverServed() throws IOException {
         stamp = 1;
         write(0, "ada", "1");

@@ -147,12 +147,14 @@ public final class Offsets {
     public static CompletableFuture<Boolean> hasCompactedRecords(NodeContext context, Feed topic, int partition) {
         return context.leaders().acrossMoves(map -> {
             ValueLog log = ValueLog.of(context, map, topic, partition);
-            return log == null ? completedFuture(false) : trimmedThrough(new StreamCounts(context.leaders(), map, topic, partition))
-                    .thenCompose(log::hasLastingRows);
+            return log == null
+                    ? completedFuture(false)
+                    : trimmedThrough(new StreamCounts(context.leaders(), map, topic, partition))
+                            .thenCompose(log::hasLastingRows);
         });
     }
 
-private CompletableFuture<CompactedPage> readCompacted(long position) {
+    private CompletableFuture<CompactedPage> readCompacted(long position) {
         ValueLog log = values;
         if (log == null) {
             return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
@@ -160,7 +162,13 @@ private CompletableFuture<CompactedPage> readCompacted(long position) {
         List<Recovery> recoveries = List.copyOf(context.catalog().recoveries());
         return gapsInHistory(recoveries)
                 .thenCompose(none -> trimmedThrough())
-                .thenCompose(trimmed -> log.requireCompacted(context.catalog(), context.clock().millis(), position, trimmed, () -> lastingEarliest(0).thenApply(Point::isTrimmedBySize)).thenApply(due -> trimmed))
+                .thenCompose(trimmed -> log.requireCompacted(
+                                context.catalog(),
+                                context.clock().millis(),
+                                position,
+                                trimmed,
+                                () -> lastingEarliest(0).thenApply(Point::isTrimmedBySize))
+                        .thenApply(due -> trimmed))
                 .thenCompose(trimmed -> log.read(position, trimmed).thenCompose(rows -> {
                     Position reached = rows.reached();
                     return (reached == null ? counts.through(trimmed) : completedFuture(reached.sequence()))
@@ -232,7 +240,7 @@ private CompletableFuture<CompactedPage> readCompacted(long position) {
                         first,
                         last)));
             case PAST_FORGOTTEN -> pastForgotten(request.given());
-case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
+            case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
         return found.thenCombine(numbering, (point, known) -> {
@@ -319,11 +327,14 @@ case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), g
     }
 
     private static CompletableFuture<Long> trimmedThrough(StreamCounts counts) {
-        return counts.each(counts.map(), (shard, set) -> counts.leaders().call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+        return counts.each(
+                        counts.map(),
+                        (shard, set) ->
+                                counts.leaders().call(new Earliest(shard, set)).thenApply(Stamped::stamp))
                 .thenApply(stamps -> stamps.reduce(Stamps.NONE, Math::max));
     }
 
-private CompletableFuture<Point> trimmed() {
+    private CompletableFuture<Point> trimmed() {
         Map<Integer, Long> last = new TreeMap<>();
         return counts.each(
                         map,
@@ -434,7 +445,9 @@ private CompletableFuture<Point> trimmed() {
         return ShardDates.of(context, counts.partitionsIn(map).keySet())
                 .thenCompose(byShard -> {
                     long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
-                    return (isStrict ? requireNoneInValues(millis, first).thenCompose(none -> from(due, first, last)) : completedFuture(first))
+                    return (isStrict
+                                    ? requireNoneInValues(millis, first).thenCompose(none -> from(due, first, last))
+                                    : completedFuture(first))
                             .thenCompose(kept -> counts.each(map.above(first.stamp()), (shard, set) -> {
                                 Dates dates = requireNonNull(byShard.get(shard));
                                 long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
@@ -464,7 +477,8 @@ private CompletableFuture<Point> trimmed() {
                 ? completedFuture(null)
                 : log.describe(first.stamp(), context.catalog()).thenAccept(facts -> {
                     if (facts.lastTimestamp() >= millis) {
-                        throw new BraidException(ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
+                        throw new BraidException(
+                                ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
                     }
                 });
     }
@@ -477,12 +491,13 @@ private CompletableFuture<Point> trimmed() {
                         .thenCompose(trimmed -> log.describe(trimmed, context.catalog()))
                         .thenApply(facts -> {
                             Position last = facts.forgotten();
-                            boolean isMissed = last != null && context.catalog().dates().millisOf(last.stamp()) >= sinceMillis;
+                            boolean isMissed =
+                                    last != null && context.catalog().dates().millisOf(last.stamp()) >= sinceMillis;
                             return new Point(isMissed ? requireNonNull(last).sequence() : 0, Stamps.NONE);
                         });
     }
 
-private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {
+    private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {
         return sinceTheLastShift && dates.isToCome(millis, context.clock().millis())
                 ? dates.presentStampAt(millis)
                 : dates.firstStampAt(millis, context.clock().latestMillis());

@@ -1,19 +1,18 @@
 package braid.topic.offset;
 
-import braid.catalog.GivenSettings;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
-import braid.link.Futures;
-import java.util.function.Supplier;
 import braid.catalog.Catalog;
-import braid.compaction.CompactionProtocol.ValueLogFacts;
-import braid.compaction.CompactionProtocol.DescribeValueLog;
+import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
+import braid.compaction.CompactionProtocol.DescribeValueLog;
 import braid.compaction.CompactionProtocol.FindLastValue;
 import braid.compaction.CompactionProtocol.FindValueStart;
 import braid.compaction.CompactionProtocol.ReadValueLog;
 import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.CompactionProtocol.ValueLogFacts;
 import braid.compaction.CompactionProtocol.ValueSequence;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.Position;
@@ -22,6 +21,7 @@ import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,9 @@ record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
     static @Nullable ValueLog of(NodeContext context, ShardMap map, Feed feed, int partition) {
         return Keeping.isCompacted(context.catalog(), feed)
                 ? new ValueLog(
-                        context.leaders(), Keeping.of(context.catalog(), feed.id()), map.now().shardAt(feed.tables().get(0).slotOf(partition)),
+                        context.leaders(),
+                        Keeping.of(context.catalog(), feed.id()),
+                        map.now().shardAt(feed.tables().get(0).slotOf(partition)),
                         PartitionIds.of(feed.id(), partition))
                 : null;
     }
@@ -55,12 +57,13 @@ record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
     /** Before the cluster has version 9, any timestamp may be there, and no delete is known to be gone. */
     CompletableFuture<ValueLogFacts> describe(long trimmedThrough, Catalog catalog) {
         if (trimmedThrough == Stamps.NONE || !Keeping.hasAllFields(catalog)) {
-            return CompletableFuture.completedFuture(new ValueLogFacts(trimmedThrough == Stamps.NONE ? -1 : Long.MAX_VALUE, null));
+            return CompletableFuture.completedFuture(
+                    new ValueLogFacts(trimmedThrough == Stamps.NONE ? -1 : Long.MAX_VALUE, null));
         }
         return leaders.call(new DescribeValueLog(shard, partition, trimmedThrough));
     }
 
-/** Finds out whether it has a row that is within the topic's retention. */
+    /** Finds out whether it has a row that is within the topic's retention. */
     CompletableFuture<Boolean> hasLastingRows(long trimmedThrough) {
         return trimmedThrough == Stamps.NONE || !keeping.standsInFor(trimmedThrough)
                 ? CompletableFuture.completedFuture(false)
@@ -69,24 +72,30 @@ record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
 
     /** Refuses unless the history is gone because it was due to be compacted. A size limit does not wait for {@code min.compaction.lag.ms}. */
     CompletableFuture<Void> requireCompacted(
-            Catalog catalog, long nowMillis, long position, long trimmedThrough, Supplier<CompletableFuture<Boolean>> isTrimmedBySize) {
+            Catalog catalog,
+            long nowMillis,
+            long position,
+            long trimmedThrough,
+            Supplier<CompletableFuture<Boolean>> isTrimmedBySize) {
         if (!keeping.standsInFor(trimmedThrough)) {
             return Futures.refused(ErrorCode.CURSOR_EXPIRED, "Offset %d has passed retention.".formatted(position));
         }
         long lag = GivenSettings.policyOf(catalog, keeping.table()).uncompactedMillis();
-        boolean isYoung = lag > 0 && trimmedThrough != Stamps.NONE && nowMillis - catalog.dates().millisOf(trimmedThrough) < lag;
+        boolean isYoung = lag > 0
+                && trimmedThrough != Stamps.NONE
+                && nowMillis - catalog.dates().millisOf(trimmedThrough) < lag;
         return (isYoung ? isTrimmedBySize.get() : CompletableFuture.completedFuture(false)).thenAccept(isEarly -> {
             if (isEarly) {
                 throw new BraidException(
                         ErrorCode.CURSOR_EXPIRED,
                         ("Cannot read from offset %d: a size limit has removed records up to %s, within min.compaction.lag.ms. Each key's last"
-                                + " record is kept. To go on with those, lower that setting, or wait until it has passed.")
+                                        + " record is kept. To go on with those, lower that setting, or wait until it has passed.")
                                 .formatted(position, catalog.dates().timeOf(trimmedThrough)));
             }
         });
     }
 
-CompletableFuture<SnapshotRows> read(long position, long trimmedThrough) {
+    CompletableFuture<SnapshotRows> read(long position, long trimmedThrough) {
         return leaders.call(new ReadValueLog(shard, new Position(trimmedThrough, partition, position)));
     }
 }

@@ -1,24 +1,26 @@
 package braid.control.tables;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.Keeping;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
-import braid.topic.offset.Offsets;
-import braid.shard.ShardProtocol.Stamped;
+import braid.metadata.Editor;
+import braid.model.Feed;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.Stamped;
+import braid.topic.offset.Offsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import braid.model.Stamps;
-import braid.model.Feed;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import braid.link.Futures;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import java.util.Map;
-import braid.catalog.Keeping;
-import braid.metadata.Editor;
-import braid.catalog.Catalog;
-import braid.peer.NodeContext;
+
 /**
  * On the catalog's leader: looks after topics that have gone from {@code compact} to {@code delete}. As on Kafka, their compacted
  * records stay until they pass the retention. It first settles which records those can be, and gives the values up once none is left.
@@ -51,10 +53,12 @@ final class CompactionEndings {
         });
     }
 
-    private CompletableFuture<?> forEach(Predicate<Keeping> isDue, BiFunction<Feed, Keeping, CompletableFuture<Done>> step) {
+    private CompletableFuture<?> forEach(
+            Predicate<Keeping> isDue, BiFunction<Feed, Keeping, CompletableFuture<Done>> step) {
         return Futures.all(ended.values().stream()
                 .filter(isDue)
-                .flatMap(keeping -> Stream.ofNullable(catalog.feed(keeping.table())).map(topic -> step.apply(topic, keeping)))
+                .flatMap(keeping ->
+                        Stream.ofNullable(catalog.feed(keeping.table())).map(topic -> step.apply(topic, keeping)))
                 .toList());
     }
 
@@ -81,7 +85,11 @@ final class CompactionEndings {
         }
         return anyLeft.thenCompose(found -> found
                 ? completedFuture(new Done())
-                : replace(keeping, keeping.isHeld() ? keeping.keptUnder(null, true, keeping.changed()) : keeping.discardedBy(keeping.changed())));
+                : replace(
+                        keeping,
+                        keeping.isHeld()
+                                ? keeping.keptUnder(null, true, keeping.changed())
+                                : keeping.discardedBy(keeping.changed())));
     }
 
     private CompletableFuture<Done> replace(Keeping before, Keeping after) {

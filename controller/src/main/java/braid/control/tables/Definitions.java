@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
-import braid.catalog.Keeping;
 import braid.catalog.OffsetBases;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
@@ -73,11 +72,11 @@ public final class Definitions {
         catalog.feeds().forEach(feed -> topics.set(feed.id(), feed));
         catalog.onFeedChange(id -> topics.set(id, catalog.feed(id)));
         TopicEditor topicEditor = new TopicEditor(context, catalog, editor);
-new TopicRules(context.leaders(), catalog, editor, topicEditor).start();
+        new TopicRules(context.leaders(), catalog, editor, topicEditor).start();
         new TableEditor(context, catalog, editor, this::remove).start();
         topicEditor.start();
         new KeepingEditor(context, editor).start();
-new CompactionEndings(context, editor).start();
+        new CompactionEndings(context, editor).start();
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -167,7 +166,7 @@ new CompactionEndings(context, editor).start();
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
         TableEditor.setPolicy(draft, table, request.policy());
         KeepingEditor.create(draft, catalog, table.id(), request);
-return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
+        return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 
     private Feed withheldIfApart(Feed feed, boolean mayBeApart) {

@@ -1,31 +1,29 @@
 package braid.control.tables;
 
-import braid.model.Stamps;
-import braid.shard.ShardProtocol.Close;
-import braid.link.LinkProtocol.Done;
-import braid.protocol.AdminProtocol.CreateTable;
-import braid.protocol.CompactedProtocol.AllowKeyless;
-import braid.compaction.CompactionProtocol.FlushedValues;
-import braid.compaction.CompactionProtocol.FlushValues;
-import java.util.function.UnaryOperator;
-import braid.model.Partitioner;
-import braid.link.Futures;
-import java.util.concurrent.CompletableFuture;
-import braid.catalog.KeyFacts;
-import braid.peer.NodeContext;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
-import braid.link.Dispatcher;
+import braid.catalog.KeyFacts;
+import braid.compaction.CompactionProtocol.FlushValues;
+import braid.compaction.CompactionProtocol.FlushedValues;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.CreateTable;
+import braid.protocol.CompactedProtocol.AllowKeyless;
 import braid.protocol.TableProtocol.KeptTables;
 import braid.protocol.TableProtocol.ListKeptTables;
 import braid.protocol.TableProtocol.SetKeeping;
+import braid.shard.ShardProtocol.Close;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,19 +43,24 @@ final class KeepingEditor {
 
     void start() {
         // While the catalog is down, this node's copy will do.
-        context.dispatcher().serve(
-                ListKeptTables.class,
-                (link, list) -> catalog.refresh()
-                        .handle((fresh, behind) -> new KeptTables(list.among().stream()
-                                .filter(name -> isKept(catalog.feed(name)))
-                                .toList())));
-        editor.serve(SetKeeping.class, request -> request.latest() && request.complete() && Keeping.hasAllFields(catalog)
-                ? accept(request)
-                : order(request, before -> set(before, request)));
-        editor.serve(AllowKeyless.class, request -> editor.edit(draft -> {
-            Keeping before = Keeping.of(catalog, request.table());
-            put(draft, before, before.with(before.keyFacts().withKeyless()));
-        }));
+        context.dispatcher()
+                .serve(
+                        ListKeptTables.class,
+                        (link, list) -> catalog.refresh()
+                                .handle((fresh, behind) -> new KeptTables(list.among().stream()
+                                        .filter(name -> isKept(catalog.feed(name)))
+                                        .toList())));
+        editor.serve(
+                SetKeeping.class,
+                request -> request.latest() && request.complete() && Keeping.hasAllFields(catalog)
+                        ? accept(request)
+                        : order(request, before -> set(before, request)));
+        editor.serve(
+                AllowKeyless.class,
+                request -> editor.edit(draft -> {
+                    Keeping before = Keeping.of(catalog, request.table());
+                    put(draft, before, before.with(before.keyFacts().withKeyless()));
+                }));
     }
 
     /** Gives a new table the record that it asks for, if any. */
@@ -65,14 +68,18 @@ final class KeepingEditor {
         CompactionRules rules = request.policy().compaction();
         if (rules != null || request.keepsLatest()) {
             Keeping kept = Keeping.none(table).keptUnder(rules, request.keepsLatest(), request.ticket());
-            draft.put(Keeping.KIND, table, Keeping.hasAllFields(catalog) ? kept.with(KeyFacts.ofNewTable(catalog)) : kept);
+            draft.put(
+                    Keeping.KIND,
+                    table,
+                    Keeping.hasAllFields(catalog) ? kept.with(KeyFacts.ofNewTable(catalog)) : kept);
         }
     }
 
     /** Makes a table's topic a compacted one, or with null ends that. {@link CompactionEndings} sees to the rest. */
     static void compact(Draft draft, Keeping before, @Nullable CompactionRules rules, long ticket) {
         if (!Objects.equals(rules, before.policy())) {
-            Keeping after = before.keptUnder(rules == null ? before.compaction() : rules, before.isForSnapshots(), ticket);
+            Keeping after =
+                    before.keptUnder(rules == null ? before.compaction() : rules, before.isForSnapshots(), ticket);
             put(draft, before, rules == null ? after.endedAt(Keeping.UNSETTLED) : after);
         }
     }
@@ -93,15 +100,20 @@ final class KeepingEditor {
         return order(request, before -> before.latest() ? before : held(before, request))
                 .thenCompose(kept -> context.leaders().acrossMoves(map -> {
                     Feed own = tableOf(request);
-Keeping now = Keeping.of(catalog, own.id());
-    boolean isExact = now.isForSnapshots() && !now.keyFacts().needsVouching(own) && now.keyFacts().vouchedBy() != request.ticket();
+                    Keeping now = Keeping.of(catalog, own.id());
+                    boolean isExact = now.isForSnapshots()
+                            && !now.keyFacts().needsVouching(own)
+                            && now.keyFacts().vouchedBy() != request.ticket();
                     return Futures.all(own.shardsOfTables(map.now()).stream()
-                            .map(shard -> context.leaders().call(new Close(shard, Stamps.NONE))
-    .thenCompose(closed -> context.leaders().call(new FlushValues(shard, own.id(), closed.stamp(), isExact))))
+                            .map(shard -> context.leaders()
+                                    .call(new Close(shard, Stamps.NONE))
+                                    .thenCompose(closed -> context.leaders()
+                                            .call(new FlushValues(shard, own.id(), closed.stamp(), isExact))))
                             .toList());
                 }))
                 .thenCompose(shards -> order(request, before -> {
-                    if (before.accepted() == request.ticket() || before.keyFacts().vouchedBy() == request.ticket()) {
+                    if (before.accepted() == request.ticket()
+                            || before.keyFacts().vouchedBy() == request.ticket()) {
                         return before;
                     }
                     boolean hasLoss = shards.stream().anyMatch(FlushedValues::hasLoss);
@@ -112,21 +124,23 @@ Keeping now = Keeping.of(catalog, own.id());
                 }));
     }
 
-/** Before the cluster has version 9, the values of a compacted topic cannot be held, but its loss can be accepted. */
+    /** Before the cluster has version 9, the values of a compacted topic cannot be held, but its loss can be accepted. */
     private static Keeping set(Keeping before, SetKeeping request) {
         if (!request.latest()) {
             return before.discardedBy(request.ticket());
         }
-        return request.complete() ? (before.latest() ? before : held(before, request)).acceptedBy(request.ticket()) : held(before, request);
+        return request.complete()
+                ? (before.latest() ? before : held(before, request)).acceptedBy(request.ticket())
+                : held(before, request);
     }
 
     private static Keeping held(Keeping before, SetKeeping request) {
-        return before.isForSnapshots() ? before : before.keptUnder(before.compaction(), true, request.ticket()).endedAt(before.compactedThrough());
+        return before.isForSnapshots()
+                ? before
+                : before.keptUnder(before.compaction(), true, request.ticket()).endedAt(before.compactedThrough());
     }
 
-    
-
-private CompletableFuture<Done> order(SetKeeping request, UnaryOperator<Keeping> change) {
+    private CompletableFuture<Done> order(SetKeeping request, UnaryOperator<Keeping> change) {
         return editor.order("the values of table '" + request.table() + "'", request.ticket(), draft -> {
             Keeping before = Keeping.of(catalog, tableOf(request).id());
             put(draft, before, change.apply(before));

@@ -102,7 +102,7 @@ final class TableEditor {
     static void setPolicy(Draft draft, Feed table, TopicPolicy policy) {
         policy.checked().requireFitting(table);
         setRetention(draft, table, policy.retention());
-        
+
         if (!policy.given().isEmpty()) {
             draft.put(GivenSettings.KIND, table.id(), new GivenSettings(policy.given()));
         }
@@ -183,7 +183,7 @@ final class TableEditor {
         removeRecord(draft, RetentionRules.OF_TABLE, table);
         removeRecord(draft, GivenSettings.KIND, table);
         setPolicy(draft, table, policy);
-KeepingEditor.compact(draft, Keeping.of(catalog, table.id()), policy.compaction(), ticket);
+        KeepingEditor.compact(draft, Keeping.of(catalog, table.id()), policy.compaction(), ticket);
     }
 
     private CompletableFuture<TableDrop> previewDrop(Feed table) {

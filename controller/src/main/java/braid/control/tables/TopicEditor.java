@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.GivenSettings;
-import braid.catalog.Keeping;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.link.Futures;
@@ -15,7 +14,6 @@ import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
-import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KeyRule;
@@ -74,7 +72,7 @@ final class TopicEditor {
                 ? Futures.within(context.loop(), PATIENCE_MICROS, isEmpty(topic).exceptionally(unknown -> false), false)
                 : isEmpty(topic);
         return isEmpty.thenCompose(empty -> editor.edit(draft -> {
-Feed now = pinnedTable(request.table(), request.identity());
+            Feed now = pinnedTable(request.table(), request.identity());
             require(
                     empty || guardsNoKey(now),
                     "More partitions would send the keys of topic %s to other partitions, so their records could be read out of order."
@@ -83,7 +81,7 @@ Feed now = pinnedTable(request.table(), request.identity());
             TableRoom.checkPartitions(catalog, request.partitions() - now.kafkaPartitions());
             if (!request.preview() && request.partitions() > now.kafkaPartitions()) {
                 grow(draft, now.tables().get(0), request.partitions());
-if (empty) {
+                if (empty) {
                     KeepingEditor.notePlacing(draft, catalog, now.id(), request.partitions());
                 }
             }
@@ -105,7 +103,7 @@ if (empty) {
                 || (topic.kafkaPartitions() > 1 && KeyRule.of(Partitioner.AUTO).equals(topic.keyRule()));
     }
 
-private void grow(Draft draft, Table table, int partitions) {
+    private void grow(Draft draft, Table table, int partitions) {
         if (catalog.get(DeletedRecords.KIND, table.id()) != null) {
             draft.put(
                     DeletedRecords.KIND,
@@ -113,7 +111,9 @@ private void grow(Draft draft, Table table, int partitions) {
                     DeletedRecords.of(catalog, table.id()).withoutStamp());
         }
         TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
-        if (policy.retention().limitsSize() && policy.deletes() && policy.valueOf("retention.bytes").isPresent()) {
+        if (policy.retention().limitsSize()
+                && policy.deletes()
+                && policy.valueOf("retention.bytes").isPresent()) {
             // Kafka's limit is for each partition.
             long each = Math.min(
                     Math.max(1, policy.retention().bytes() / table.partitions()), Long.MAX_VALUE / 2 / partitions);
@@ -135,8 +135,9 @@ private void grow(Draft draft, Table table, int partitions) {
 
     private CompletableFuture<Done> delete(DeleteRecords request) {
         Feed topic = pinnedTable(request.table(), request.identity());
-        require(GivenSettings.policyOf(catalog, topic.id()).deletes(),
-"Topic %s has cleanup.policy=compact. Delete its keys with tombstones, or give it compact,delete.",
+        require(
+                GivenSettings.policyOf(catalog, topic.id()).deletes(),
+                "Topic %s has cleanup.policy=compact. Delete its keys with tombstones, or give it compact,delete.",
                 topic.name());
         long[] offsets = new long[topic.kafkaPartitions()];
         for (NewStart start : request.starts()) {

@@ -1,13 +1,12 @@
 package braid.control.tables;
 
-import braid.catalog.KeyFacts;
-import java.util.function.BiFunction;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.KeyFacts;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Definition;
 import braid.link.LinkProtocol.Done;
@@ -29,6 +28,7 @@ import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.topic.broker.TopicProtocol.ReadPartitioners;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Keeps in the catalog where a table's Kafka producers may put a key, whether a feed has a topic, what its earliest offset gives, and in what format. */
@@ -36,10 +36,10 @@ final class TopicRules {
     private final Leaders leaders;
     private final CatalogCopy catalog;
     private final Editor editor;
-private final TopicEditor topics;
+    private final TopicEditor topics;
 
     TopicRules(Leaders leaders, CatalogCopy catalog, Editor editor, TopicEditor topics) {
-this.topics = topics;
+        this.topics = topics;
         this.leaders = leaders;
         this.catalog = catalog;
         this.editor = editor;
@@ -54,9 +54,7 @@ this.topics = topics;
     }
 
     void start() {
-        editor.serve(
-                SetPartitioner.class,
-                this::setPartitioner);
+        editor.serve(SetPartitioner.class, this::setPartitioner);
         editor.serve(
                 AllowUnaligned.class,
                 request -> order(
@@ -103,7 +101,7 @@ this.topics = topics;
                 && (was == null || !was.candidates().containsAll(now.candidates()));
     }
 
-/** A table that learns its partitioner already keeps what it has learnt, or its keys could be split. */
+    /** A table that learns its partitioner already keeps what it has learnt, or its keys could be split. */
     private static Feed setting(Feed table, Partitioner partitioner) {
         Feed declared = declaring(table, partitioner);
         KeyRule rule = table.keyRule();

@@ -191,7 +191,10 @@ public final class CatalogLines {
 
     private static Stream<String> linesOf(Keeping keeping) {
         return Stream.of(
-  keeping.policy() != null ? "compaction" : "", keeping.isForSnapshots() ? "keep latest" : "", !keeping.latest() && keeping.discarded() != 0 ? "keep changes" : "").filter(line -> !line.isEmpty());
+                        keeping.policy() != null ? "compaction" : "",
+                        keeping.isForSnapshots() ? "keep latest" : "",
+                        !keeping.latest() && keeping.discarded() != 0 ? "keep changes" : "")
+                .filter(line -> !line.isEmpty());
     }
 
     private static Stream<String> linesOf(Erasure erasure) {

@@ -31,7 +31,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -205,7 +204,8 @@ public final class FrontendContext {
 
     /** Returns whether a feed's Kafka topic has compacted records, as far as the node has heard. */
     public boolean isCompacted(Feed feed) {
-        return keepingOf(feed).compaction() != null; }
+        return keepingOf(feed).compaction() != null;
+    }
 
     /** Returns what a table keeps beyond its history, as far as the node has heard. */
     public Keeping keepingOf(Feed feed) {

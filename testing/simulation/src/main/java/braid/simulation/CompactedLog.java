@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static java.util.Objects.requireNonNull;
+
 import braid.model.CompactionRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,10 +34,10 @@ public final class CompactedLog {
         }
     }
 
-private final List<Entry> entries = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Integer> lastOffsets = new HashMap<>();
     private final List<Era> eras;
-/** The offset below which a client has asked to delete records, and that below which it has been told that they are. */
+    /** The offset below which a client has asked to delete records, and that below which it has been told that they are. */
     private long deleting;
 
     private long deleted;
@@ -46,7 +47,7 @@ private final List<Entry> entries = new ArrayList<>();
         this.eras = eras;
     }
 
-void add(String key, @Nullable String value, long nowMillis) {
+    void add(String key, @Nullable String value, long nowMillis) {
         lastOffsets.put(key, entries.size());
         entries.add(new Entry(key, value, 1_000L + entries.size(), nowMillis));
     }
@@ -81,13 +82,15 @@ void add(String key, @Nullable String value, long nowMillis) {
         return lastOffsets.values().stream()
                 .filter(offset -> offset >= deleted
                         && rules.valueMillis() >= day
-                        && (rules.tombstoneMillis() >= day || entries.get(offset).value != null || offset == entries.size() - 1))
+                        && (rules.tombstoneMillis() >= day
+                                || entries.get(offset).value != null
+                                || offset == entries.size() - 1))
                 .map(Long::valueOf)
                 .sorted()
                 .toList();
     }
 
-/** Returns whether a consumer may be told that an offset has expired, or be started beyond it. */
+    /** Returns whether a consumer may be told that an offset has expired, or be started beyond it. */
     boolean mayHaveExpired(long offset, long nowMillis) {
         return offset < deleting
                 || (offset < entries.size()

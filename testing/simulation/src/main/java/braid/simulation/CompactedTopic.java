@@ -1,10 +1,5 @@
 package braid.simulation;
 
-import braid.model.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-import braid.protocol.CompactedProtocol.ReadPolicy;
-import braid.protocol.CompactedProtocol.ChangePolicy;
-import braid.simulation.CompactedLog.Era;
 import static braid.model.CompactionRules.FOR_EVER;
 import static braid.model.Invariants.check;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -19,6 +14,7 @@ import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
+import braid.protocol.CompactedProtocol.ReadPolicy;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.NewProducer;
@@ -26,12 +22,13 @@ import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import braid.protocol.TopicAdminProtocol.GrowTable;
 import braid.protocol.TopicAdminProtocol.NewStart;
 import braid.simulation.CompactedLog.Entry;
+import braid.simulation.CompactedLog.Era;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -57,7 +54,7 @@ public final class CompactedTopic implements Readers {
     /** A trim that was decided by earlier settings is carried out within this time. */
     private static final long LAST_TRIM_MILLIS = 3_000;
 
-private static final int MOST_CONSUMERS = 8;
+    private static final int MOST_CONSUMERS = 8;
     private static final int MOST_PARTITIONS = 12;
 
     public final Feed feed;
@@ -76,7 +73,7 @@ private static final int MOST_CONSUMERS = 8;
 
     private long producer;
     private final List<Era> eras = new ArrayList<>();
-private boolean isChangingSettings;
+    private boolean isChangingSettings;
     private int changesUnderWay;
     private boolean settled;
 
@@ -95,7 +92,7 @@ private boolean isChangingSettings;
         this.producer =
                 cluster.world.await(cluster.operator.call(new NewProducer())).id();
         beginEra(retention, rules);
-addModels(partitions);
+        addModels(partitions);
     }
 
     public static CompactedTopic random(SimCluster cluster, Consumer<String> log) {
@@ -115,13 +112,21 @@ addModels(partitions);
     }
 
     private static TopicPolicy policyOf(TableRetention retention, @Nullable CompactionRules rules) {
-        return new TopicPolicy(retention, rules, List.of(new TopicPolicy.Setting("cleanup.policy", rules == null ? "delete" : "compact,delete")));
+        return new TopicPolicy(
+                retention,
+                rules,
+                List.of(new TopicPolicy.Setting("cleanup.policy", rules == null ? "delete" : "compact,delete")));
     }
 
     /** Gives the topic other times and sizes, ends its compaction or begins that again, or has its table keep the values for snapshots too. */
     public void changeSettings() {
         switch (random.nextInt(6)) {
-            case 0 -> Futures.whenDone(cluster.operatorHost.loop(), cluster.operator.admin().keepLatest(NAME), done -> {}, refusal -> {});
+            case 0 ->
+                Futures.whenDone(
+                        cluster.operatorHost.loop(),
+                        cluster.operator.admin().keepLatest(NAME),
+                        done -> {},
+                        refusal -> {});
             case 1 -> changeTo(anyRetention(cluster), null);
             case 2, 3 -> changeTo(new TableRetention(cluster.pick(List.of(10_000L, FOR_EVER)), 0), null);
             default -> changeTo(anyRetention(cluster), anyRules(cluster));
@@ -139,7 +144,8 @@ addModels(partitions);
         int earlier = eras.size() - 1;
         CompletableFuture<?> changed = cluster.operator
                 .call(new ReadPolicy(feed.id()))
-                .thenCompose(before -> cluster.operator.admin().changeTopic(feed, before.policy(), policyOf(retention, rules)));
+                .thenCompose(before ->
+                        cluster.operator.admin().changeTopic(feed, before.policy(), policyOf(retention, rules)));
         Runnable end = () -> {
             isChangingSettings = false;
             changesUnderWay--;
@@ -166,10 +172,11 @@ addModels(partitions);
             return;
         }
         long until = cluster.world.nowMicros() / 1000 + LAST_TRIM_MILLIS;
-        eras.subList(0, count).replaceAll(era -> new Era(era.rules(), era.historyMillis(), Math.min(until, era.untilMillis())));
+        eras.subList(0, count)
+                .replaceAll(era -> new Era(era.rules(), era.historyMillis(), Math.min(until, era.untilMillis())));
     }
 
-/** A null value is a tombstone. */
+    /** A null value is a tombstone. */
     public void write(int partition, String key, @Nullable String value) {
         models.get(partition).add(key, value, cluster.world.nowMicros() / 1000);
         sendNext(partition);

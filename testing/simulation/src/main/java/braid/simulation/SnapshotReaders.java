@@ -1,13 +1,13 @@
 package braid.simulation;
 
-import braid.catalog.KeyFacts;
-import braid.model.Table;
 import static braid.model.Invariants.check;
 
+import braid.catalog.KeyFacts;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Table;
 import braid.model.View;
 import braid.testing.SimHost;
 import java.util.ArrayList;

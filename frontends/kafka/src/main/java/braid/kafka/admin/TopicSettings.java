@@ -176,7 +176,7 @@ final class TopicSettings {
                         ? historyMillis(topic, all, compaction)
                         : before.retention().millis(),
                 sizeOf(all, partitions, before, touched));
-return new TopicPolicy(
+        return new TopicPolicy(
                 retention,
                 compaction,
                 given.entrySet().stream()
@@ -220,16 +220,16 @@ return new TopicPolicy(
     }
 
     /** As on Kafka, {@code retention.bytes} has no effect unless the policy deletes. A limit that an operator has set stays. */
-    private static long sizeOf(
-            Map<String, String> all, int partitions, TopicPolicy before, Set<String> touched) {
+    private static long sizeOf(Map<String, String> all, int partitions, TopicPolicy before, Set<String> touched) {
         long asked = bytesOf(all.getOrDefault(SIZE, "-1"), partitions);
         boolean deletes = itemsOf(requireNonNull(all.get(CLEANUP))).contains(DELETE);
         long present = before.retention().bytes();
-        boolean isDecided = touched.contains(SIZE) || present == (before.deletes() ? asked : ClusterSettings.NO_SIZE_LIMIT);
+        boolean isDecided =
+                touched.contains(SIZE) || present == (before.deletes() ? asked : ClusterSettings.NO_SIZE_LIMIT);
         return !isDecided ? present : deletes ? asked : ClusterSettings.NO_SIZE_LIMIT;
     }
 
-/** Kafka's limit is for each partition, and a node may have them all. */
+    /** Kafka's limit is for each partition, and a node may have them all. */
     private static long bytesOf(String value, int partitions) {
         long bytes = Long.parseLong(value);
         return bytes < 0 || bytes > Long.MAX_VALUE / 2 / partitions

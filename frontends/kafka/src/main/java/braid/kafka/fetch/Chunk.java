@@ -1,6 +1,7 @@
 package braid.kafka.fetch;
 
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ final class Chunk {
         return size() > RECORD_BATCH_OVERHEAD;
     }
 
-/** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain. */
+    /** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain. */
     ByteBuf bytesFor(BatchCodec.@Nullable Choice choice, BatchCache cache) {
         if (choice == null || size() < choice.leastBytes()) {
             return plain;

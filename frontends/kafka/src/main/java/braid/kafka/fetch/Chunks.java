@@ -1,8 +1,8 @@
 package braid.kafka.fetch;
 
-import io.netty.buffer.Unpooled;
 import braid.model.BraidException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.record.internal.BaseRecords;
@@ -16,7 +16,7 @@ public final class Chunks implements BaseRecords {
     private final int maxBytes;
     private final int maxPlainBytes;
     private final boolean takesAnyFirst;
-private final boolean takesBare;
+    private final boolean takesBare;
     private final BatchCodec.@Nullable Choice compression;
     private int bytes;
     private int plainBytes;
@@ -34,8 +34,13 @@ private final boolean takesBare;
      *
      * @param takesBare whether the consumer is known to move past a batch without records. Others spin, fail or begin anew
      */
-    Chunks(int maxBytes, int maxPlainBytes, boolean takesAnyFirst, boolean takesBare, BatchCodec.@Nullable Choice compression) {
-this.takesBare = takesBare;
+    Chunks(
+            int maxBytes,
+            int maxPlainBytes,
+            boolean takesAnyFirst,
+            boolean takesBare,
+            BatchCodec.@Nullable Choice compression) {
+        this.takesBare = takesBare;
         this.maxBytes = maxBytes;
         this.maxPlainBytes = maxPlainBytes;
         this.takesAnyFirst = takesAnyFirst;

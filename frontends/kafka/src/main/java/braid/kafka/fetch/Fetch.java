@@ -314,7 +314,7 @@ public final class Fetch {
         int plainBytes = 0;
         long leastRoom = maxBytes;
         boolean pressing = false;
-boolean takesBare = call.isFromJava() || call.isFromLibrdkafka();
+        boolean takesBare = call.isFromJava() || call.isFromLibrdkafka();
         for (Item item : items) {
             int room = (int) Math.min(item.asked.maxBytes, maxBytes - bytes);
             BatchCodec.Choice compression = encodes && item.partition != null

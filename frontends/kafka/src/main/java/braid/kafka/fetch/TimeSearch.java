@@ -1,7 +1,5 @@
 package braid.kafka.fetch;
 
-import braid.model.Stamps;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
@@ -17,6 +15,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Piece;
 import braid.model.Run;
+import braid.model.Stamps;
 import braid.protocol.CompactedProtocol.ReadCompacted;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -24,12 +23,13 @@ import braid.protocol.Numbering;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a partition's first record whose timestamp is at or after some time. The shards know its stamp, or once the clocks have gone back only that it is not earlier. */
 final class TimeSearch {
     private final CompletableFuture<ListOffsetsPartitionResponse> found = new CompletableFuture<>();
     private final ListOffsetsPartitionResponse greatest = new ListOffsetsPartitionResponse();
-private final Numbering numbering;
+    private final Numbering numbering;
     private final long millis;
     private final long deletedBelow;
     private final Goal goal;
@@ -45,21 +45,29 @@ private final Numbering numbering;
 
     /** Finds the first record with the greatest timestamp. */
     static CompletableFuture<ListOffsetsPartitionResponse> findGreatest(Call<?> call, Feed feed, int stream) {
-        LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search =
-                millis -> call.awaited().thenCompose(waits -> inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.KEPT_TIMESTAMP, millis));
+        LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search = millis -> call.awaited()
+                .thenCompose(waits -> inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.KEPT_TIMESTAMP, millis));
         return search.apply(0)
-                .thenCompose(first -> first.offset() < 0 ? completedFuture(first) : narrow(search, first, Long.MAX_VALUE, 1))
+                .thenCompose(
+                        first -> first.offset() < 0 ? completedFuture(first) : narrow(search, first, Long.MAX_VALUE, 1))
                 .thenCompose(best -> !call.context().isCompacted(feed)
                         ? completedFuture(best)
                         : call.caller()
                                 .offset(feed, stream, Goal.TIMESTAMP, Math.max(0, best.timestamp()))
                                 .thenApply(noneInValues -> best)
                                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                                        ? inValuesOr(best, call, feed, stream, Goal.KEPT_TIMESTAMP, Math.max(0, best.timestamp()), null)
+                                        ? inValuesOr(
+                                                best,
+                                                call,
+                                                feed,
+                                                stream,
+                                                Goal.KEPT_TIMESTAMP,
+                                                Math.max(0, best.timestamp()),
+                                                null)
                                         : CompletableFuture.failedFuture(error)));
     }
 
-/** Looks above the best record in growing strides, and then bisects up to a time beyond which there is none. */
+    /** Looks above the best record in growing strides, and then bisects up to a time beyond which there is none. */
     private static CompletableFuture<ListOffsetsPartitionResponse> narrow(
             LongFunction<CompletableFuture<ListOffsetsPartitionResponse>> search,
             ListOffsetsPartitionResponse best,
@@ -78,21 +86,26 @@ private final Numbering numbering;
     /** Finds the first record at or after a time, and refuses to pass over removed ones. */
     static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long millis) {
         return inHistory(call, feed, stream, Goal.TIMESTAMP, Goal.TIMESTAMP, millis)
-                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && call.context().isCompacted(feed)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                && call.context().isCompacted(feed)
                         ? inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.TIMESTAMP, millis)
-                                .thenCompose(later -> inValuesOr(later, call, feed, stream, Goal.TIMESTAMP, millis, error))
+                                .thenCompose(
+                                        later -> inValuesOr(later, call, feed, stream, Goal.TIMESTAMP, millis, error))
                         : CompletableFuture.failedFuture(error));
     }
 
     /** The first goal says whether records may have been trimmed, and the second whether some may have been deleted by a client. */
     private static CompletableFuture<ListOffsetsPartitionResponse> inHistory(
             Call<?> call, Feed feed, int stream, Goal ofStart, Goal goal, long millis) {
-        return call.caller().offset(feed, stream, ofStart, millis).thenCompose(start -> start.changes() == Offset.NONE
-                ? completedFuture(new ListOffsetsPartitionResponse())
-                : call.caller()
-                        .readUntilNow(feed, stream, start.stamp())
-                        .thenCompose(reader -> new TimeSearch(start, call.context().deletedBelow(feed, stream), goal, millis)
-                                .read(reader, call.broker().loop)));
+        return call.caller()
+                .offset(feed, stream, ofStart, millis)
+                .thenCompose(start -> start.changes() == Offset.NONE
+                        ? completedFuture(new ListOffsetsPartitionResponse())
+                        : call.caller()
+                                .readUntilNow(feed, stream, start.stamp())
+                                .thenCompose(reader -> new TimeSearch(
+                                                start, call.context().deletedBelow(feed, stream), goal, millis)
+                                        .read(reader, call.broker().loop)));
     }
 
     /**
@@ -102,7 +115,13 @@ private final Numbering numbering;
      * @param refusal what holds if the partition has no compacted records after all
      */
     private static CompletableFuture<ListOffsetsPartitionResponse> inValuesOr(
-            ListOffsetsPartitionResponse ofHistory, Call<?> call, Feed feed, int stream, Goal goal, long millis, @Nullable Throwable refusal) {
+            ListOffsetsPartitionResponse ofHistory,
+            Call<?> call,
+            Feed feed,
+            int stream,
+            Goal goal,
+            long millis,
+            @Nullable Throwable refusal) {
         return call.caller().offset(feed, stream, Goal.EARLIEST, 0).thenCompose(start -> {
             if (start.stamp() != Stamps.NONE) {
                 return refusal == null ? completedFuture(ofHistory) : CompletableFuture.failedFuture(refusal);
@@ -128,10 +147,14 @@ private final Numbering numbering;
                     for (Run record : Piece.runsOf(page.pieces())) {
                         change.read(record.changes().reader());
                         position = record.firstSequence() - 1;
-                        long timestamp = change.hasTimestamp() ? change.timestamp() : page.dates().millisOf(record.stamp());
+                        long timestamp = change.hasTimestamp()
+                                ? change.timestamp()
+                                : page.dates().millisOf(record.stamp());
                         if (goal == Goal.TIMESTAMP) {
                             consider(timestamp);
-                        } else if (timestamp >= millis && timestamp > greatest.timestamp() && numbering.offsetAfter(position) >= deletedBelow) {
+                        } else if (timestamp >= millis
+                                && timestamp > greatest.timestamp()
+                                && numbering.offsetAfter(position) >= deletedBelow) {
                             greatest.setOffset(numbering.offsetAfter(position)).setTimestamp(timestamp);
                         }
                     }
@@ -139,7 +162,9 @@ private final Numbering numbering;
                     if (page.isLast()) {
                         found.complete(greatest);
                     }
-                    return found.isDone() ? found : inValues(call, feed, stream).exceptionallyCompose(TimeSearch::retryIfOvertaken);
+                    return found.isDone()
+                            ? found
+                            : inValues(call, feed, stream).exceptionallyCompose(TimeSearch::retryIfOvertaken);
                 });
     }
 
@@ -149,7 +174,7 @@ private final Numbering numbering;
                 : CompletableFuture.failedFuture(error);
     }
 
-private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, Loop loop) {
+    private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, Loop loop) {
         Loop.Timer deadline = loop.schedule(Caller.CALL_TIMEOUT.toMillis() * 1000, this::giveUp);
         reader.onReady(() -> {
             try {

@@ -1,16 +1,16 @@
 package braid.kafka.produce;
 
-import braid.link.Request;
-import braid.protocol.CompactedProtocol.AllowKeyless;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Call;
 import braid.link.Futures;
+import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KeyRule;
 import braid.model.Partitioner;
+import braid.protocol.CompactedProtocol.AllowKeyless;
 import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
@@ -80,7 +80,7 @@ public final class KeyPlacement {
         return earlier != null ? earlier.ended : ask(call, table, new AllowKeyless(table.id()));
     }
 
-private void count(Call<?> call, Feed table, Set<Integer> keys) {
+    private void count(Call<?> call, Feed table, Set<Integer> keys) {
         KeyRule rule = call.context().current(table).keyRule();
         if (rule == null || rule.isFirm() || rule.keys().containsAll(keys)) {
             return;
@@ -100,7 +100,8 @@ private void count(Call<?> call, Feed table, Set<Integer> keys) {
     }
 
     /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
-    private CompletableFuture<Void> ask(Call<?> call, Feed table, Request<?> change) { Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
+    private CompletableFuture<Void> ask(Call<?> call, Feed table, Request<?> change) {
+        Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
         asking.put(table.identity(), now);
         var unused = call.caller()
                 .client

@@ -192,10 +192,11 @@ public final class Produce {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
         }
-        if (broker.context.keepingOf(table).keyFacts().allKeyedIn() != 0 && !decoded.keyless().isEmpty()) {
+        if (broker.context.keepingOf(table).keyFacts().allKeyedIn() != 0
+                && !decoded.keyless().isEmpty()) {
             return broker.keyPlacement.allowKeyless(call, table);
         }
-long length = decoded.changes().length();
+        long length = decoded.changes().length();
         long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         if (decoded.batch().hasProducerId()) {
             call.connection().handover.onIdempotentWrite();

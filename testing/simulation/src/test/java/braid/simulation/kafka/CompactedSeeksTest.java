@@ -1,11 +1,12 @@
 package braid.simulation.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Finding one's place among a topic's compacted records. */
 final class CompactedSeeksTest extends TopicStory {
     @Test
@@ -19,10 +20,12 @@ final class CompactedSeeksTest extends TopicStory {
         pass(PAST_HISTORY);
         writeAt(due + 2, "d=1");
 
-        assertThat(LongStream.of(due, due + 1, due + 2, due + 3, ListOffsetsRequest.MAX_TIMESTAMP).map(time -> seek(time).offset()))
+        assertThat(LongStream.of(due, due + 1, due + 2, due + 3, ListOffsetsRequest.MAX_TIMESTAMP)
+                        .map(time -> seek(time).offset()))
                 .containsExactly(0L, 1L, 1L, -1L, 1L);
         writeAt(due + 3, "e=1");
-        assertThat(LongStream.of(due + 3, ListOffsetsRequest.MAX_TIMESTAMP).map(time -> seek(time).offset()))
+        assertThat(LongStream.of(due + 3, ListOffsetsRequest.MAX_TIMESTAMP)
+                        .map(time -> seek(time).offset()))
                 .containsExactly(4L, 4L);
     }
 

@@ -44,7 +44,7 @@ final class CompactedTopicsTest extends Story {
     private static final int PAST_HISTORY = 15;
 
     private CompactedTopic topic;
-private boolean changesSettings;
+    private boolean changesSettings;
 
     @Test
     void everyRecordIsReadWithinTheHistoryAndEachKeysLastAfterIt() {
@@ -154,7 +154,7 @@ private boolean changesSettings;
         topic.verify();
     }
 
-@ParameterizedTest
+    @ParameterizedTest
     @MethodSource("seeds")
     void aPlainTopicLosesOnlyTheRecordsThatAreDeletedAndGivesUpTheirRoom(long seed) {
         storm(
@@ -188,9 +188,9 @@ private boolean changesSettings;
                             i % 8 == 0 ? moves::moveSome : () -> {}))
                     .run();
             storm.runFor(storm.random().nextLong(600_000));
-if (changesSettings && i % 25 == 24) {
-topic.changeSettings();
-}
+            if (changesSettings && i % 25 == 24) {
+                topic.changeSettings();
+            }
         }
         faults.heal();
         topic.settle();

@@ -1,13 +1,15 @@
 package braid.simulation.kafka;
 
-import braid.protocol.TopicAdminProtocol.GrowTable;
-import braid.client.Start;
-import braid.client.ReadOptions;
-import braid.model.Partitioner;
-import braid.model.Feed;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.model.Feed;
+import braid.model.Partitioner;
+import braid.protocol.TopicAdminProtocol.GrowTable;
+import org.junit.jupiter.api.Test;
+
 /** A snapshot of a pinned table is given only while each key has one partition. */
 final class PinnedSnapshotsTest extends TopicStory {
     private Feed table;
@@ -22,7 +24,11 @@ final class PinnedSnapshotsTest extends TopicStory {
         world.await(cluster.operator.admin().declareComplete(TOPIC));
 
         assertThatThrownBy(this::keysOfASnapshot).hasMessageContaining("two partitions");
-        assertThat(read(ReadOptions.feed(TOPIC).partition(0).from(Start.snapshot()).untilNow())).hasSize(1);
+        assertThat(read(ReadOptions.feed(TOPIC)
+                        .partition(0)
+                        .from(Start.snapshot())
+                        .untilNow()))
+                .hasSize(1);
     }
 
     @Test
@@ -70,7 +76,7 @@ final class PinnedSnapshotsTest extends TopicStory {
         assertThatThrownBy(this::keysOfASnapshot).hasMessageContaining("would be incomplete");
     }
 
-private void startWith(int partitions, Partitioner partitioner) {
+    private void startWith(int partitions, Partitioner partitioner) {
         startCluster();
         table = world.await(cluster.operator.admin().keepingLatest().createPinnedTable(TOPIC, partitions, partitioner));
     }

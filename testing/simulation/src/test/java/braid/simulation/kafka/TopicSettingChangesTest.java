@@ -1,15 +1,17 @@
 package braid.simulation.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import braid.config.NodeConfig.Policy;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.protocol.Errors;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** No setting of a topic removes a record before its time, or hides that one is gone. */
 final class TopicSettingChangesTest extends TopicStory {
     private static final Fetched REFUSED = new Fetched(List.of(), Errors.TOPIC_AUTHORIZATION_FAILED);
@@ -45,7 +47,8 @@ final class TopicSettingChangesTest extends TopicStory {
         for (int i = 0; i < 200; i++) {
             write("b=" + world.noise(1_000));
         }
-        await(() -> seek(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset() > 1 || readFrom(1).offsets().size() < 200);
+        await(() -> seek(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset() > 1
+                || readFrom(1).offsets().size() < 200);
 
         assertThat(readFrom(1)).isEqualTo(REFUSED);
     }

@@ -1,47 +1,49 @@
 package braid.simulation.kafka;
 
-import braid.simulation.SimCluster.Plan;
-import braid.config.NodeConfig.Policy;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import braid.client.Change;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.CreateTopicsResponseData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimKafkaClient;
+import braid.simulation.SimNode;
+import braid.simulation.Story;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
-import static org.assertj.core.api.Assertions.assertThat;
-import braid.client.Start;
-import braid.client.ReadOptions;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import braid.simulation.SimNode;
-import braid.simulation.SimKafkaClient;
-import braid.simulation.Story;
+
 /** A pinned table {@code prices}, whose settings are changed and whose first partition is written and read as Kafka's clients do it. */
 abstract class TopicStory extends Story {
     static final String TOPIC = "prices";
@@ -69,16 +71,23 @@ abstract class TopicStory extends Story {
     final void create(String... settings) {
         var topic = new CreatableTopic().setName(TOPIC).setNumPartitions(1).setReplicationFactor((short) 3);
         for (String setting : settings) {
-            topic.configs().add(new CreatableTopicConfig().setName(before(setting)).setValue(after(setting)));
+            topic.configs()
+                    .add(new CreatableTopicConfig().setName(before(setting)).setValue(after(setting)));
         }
         var request = new CreateTopicsRequestData().setTimeoutMs(10_000);
         request.topics().add(topic);
-        assertThat(call(request, 5, CreateTopicsResponseData.class).topics().find(TOPIC).errorMessage()).isNullOrEmpty();
+        assertThat(call(request, 5, CreateTopicsResponseData.class)
+                        .topics()
+                        .find(TOPIC)
+                        .errorMessage())
+                .isNullOrEmpty();
     }
 
     /** Takes {@code name=value}, or a name alone for its default. */
     final void alter(String... settings) {
-        var resource = new AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id()).setResourceName(TOPIC);
+        var resource = new AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(TOPIC);
         for (String setting : settings) {
             resource.configs()
                     .add(new AlterableConfig()
@@ -88,7 +97,11 @@ abstract class TopicStory extends Story {
         }
         var request = new IncrementalAlterConfigsRequestData();
         request.resources().add(resource);
-        assertThat(call(request, 1, IncrementalAlterConfigsResponseData.class).responses().get(0).errorMessage()).isNullOrEmpty();
+        assertThat(call(request, 1, IncrementalAlterConfigsResponseData.class)
+                        .responses()
+                        .get(0)
+                        .errorMessage())
+                .isNullOrEmpty();
         pass(1);
     }
 
@@ -100,7 +113,9 @@ abstract class TopicStory extends Story {
     final void writeAt(long timestamp, String record) {
         String value = after(record);
         var sent = new SimpleRecord(timestamp, Utils.utf8(before(record)), value == null ? null : Utils.utf8(value));
-        assertThat(world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), TOPIC, 0, sent)).errorCode()).isZero();
+        assertThat(world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), TOPIC, 0, sent))
+                        .errorCode())
+                .isZero();
     }
 
     final long nowMillis() {
@@ -135,11 +150,17 @@ abstract class TopicStory extends Story {
                 .setMinBytes(1)
                 .setMaxWaitMs(500)
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(asked))));
-        return call(request, 12, FetchResponseData.class).responses().get(0).partitions().get(0);
+        return call(request, 12, FetchResponseData.class)
+                .responses()
+                .get(0)
+                .partitions()
+                .get(0);
     }
 
     final ListOffsetsPartitionResponse seek(long timestamp) {
-        var asked = new ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp)));
+        var asked = new ListOffsetsTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp)));
         return call(new ListOffsetsRequestData().setTopics(List.of(asked)), 7, ListOffsetsResponseData.class)
                 .topics()
                 .get(0)
@@ -148,11 +169,14 @@ abstract class TopicStory extends Story {
     }
 
     final List<String> keysOfASnapshot() {
-        return read(ReadOptions.feed(TOPIC).from(Start.snapshot()).untilNow()).stream().map(Change::keyText).toList();
+        return read(ReadOptions.feed(TOPIC).from(Start.snapshot()).untilNow()).stream()
+                .map(Change::keyText)
+                .toList();
     }
 
     final boolean hasFilesOfValues() {
-        return cluster.nodes.stream().anyMatch(node -> !node.host.disk().list("latest.").isEmpty());
+        return cluster.nodes.stream()
+                .anyMatch(node -> !node.host.disk().list("latest.").isEmpty());
     }
 
     static Fetched all(long... offsets) {

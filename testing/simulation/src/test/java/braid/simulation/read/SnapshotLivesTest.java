@@ -1,26 +1,28 @@
 package braid.simulation.read;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import braid.catalog.Catalog;
-import braid.simulation.Story;
-import braid.simulation.SimNode;
-import braid.simulation.SimKafkaClient;
-import braid.simulation.SimCluster.Plan;
-import braid.latest.ValueFile;
-import braid.config.NodeConfig.Policy;
-import braid.compaction.Compaction;
-import braid.client.Start;
-import braid.client.ReadOptions;
-import braid.client.GroupWorker;
-import braid.client.GroupOptions;
-import braid.client.Change;
 import braid.client.Batch;
+import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.compaction.Compaction;
+import braid.config.NodeConfig.Policy;
+import braid.latest.ValueFile;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimKafkaClient;
+import braid.simulation.SimNode;
+import braid.simulation.Story;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** What a snapshot waits for, and what it keeps on the disks. */
 final class SnapshotLivesTest extends Story {
     private static final int RETENTION_SECONDS = 8;
@@ -68,7 +70,10 @@ final class SnapshotLivesTest extends Story {
         // Files are merged before they are twice the size of the oldest.
         assertThat(rowsOn(node(0))).isLessThanOrEqualTo(2 * 10 * (snapshots.size() + 1));
         for (List<Change> rows : snapshots) {
-            assertThat(read(ReadOptions.feed("orders").from(Start.after(rows.get(0).cursor())).untilNow()).subList(0, 9))
+            assertThat(read(ReadOptions.feed("orders")
+                                    .from(Start.after(rows.get(0).cursor()))
+                                    .untilNow())
+                            .subList(0, 9))
                     .isEqualTo(rows.subList(1, 10));
         }
     }
@@ -114,7 +119,9 @@ final class SnapshotLivesTest extends Story {
 
         loseTheSecondShard();
 
-        assertThat(read(ReadOptions.feed("changes").from(Start.after(rows.get(0).cursor())).untilNow()))
+        assertThat(read(ReadOptions.feed("changes")
+                        .from(Start.after(rows.get(0).cursor()))
+                        .untilNow()))
                 .isEqualTo(rows.subList(1, rows.size()));
         restartTheDead();
     }
@@ -127,7 +134,8 @@ final class SnapshotLivesTest extends Story {
         writeWithoutKey("stock");
 
         for (int stream : List.of(0, 1)) {
-            assertThatThrownBy(() -> read(snapshotOf("stock").streams(stream))).hasMessageContaining("record without a key");
+            assertThatThrownBy(() -> read(snapshotOf("stock").streams(stream)))
+                    .hasMessageContaining("record without a key");
         }
     }
 
@@ -184,7 +192,7 @@ final class SnapshotLivesTest extends Story {
         assertThat(read(snapshotOf("orders"))).extracting(Change::keyText).containsExactly("kept");
     }
 
-private void startWithStock() {
+    private void startWithStock() {
         start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
         world.await(cluster.operator.admin().keepingLatest().createTable("stock", 16, "", 2));
         for (int i = 0; i < 50; i++) {
@@ -209,7 +217,8 @@ private void startWithStock() {
 
     private int countByGroup() {
         int[] count = {0};
-        GroupWorker worker = world.await(cluster.operator.joinAsync(GroupOptions.of("search", "changes").untilNow()));
+        GroupWorker worker = world.await(
+                cluster.operator.joinAsync(GroupOptions.of("search", "changes").untilNow()));
         await(() -> {
             for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
                 count[0] += batch.changes().size();
@@ -225,6 +234,8 @@ private void startWithStock() {
     }
 
     private static long rowsOn(SimNode node) {
-        return Compaction.listedIn(node.node().shards()).stream().mapToLong(ValueFile::rows).sum();
+        return Compaction.listedIn(node.node().shards()).stream()
+                .mapToLong(ValueFile::rows)
+                .sum();
     }
 }
