@@ -68,7 +68,7 @@ final class SnapshotLivesTest extends Story {
         stopLoad();
 
         // Files are merged before they are twice the size of the oldest.
-        assertThat(rowsOn(node(0))).isLessThanOrEqualTo(2 * 10 * (snapshots.size() + 1));
+        assertThat(rowsOn(node(0))).isLessThanOrEqualTo(2L * 10 * (snapshots.size() + 1));
         for (List<Change> rows : snapshots) {
             assertThat(read(ReadOptions.feed("orders")
                                     .from(Start.after(rows.get(0).cursor()))
