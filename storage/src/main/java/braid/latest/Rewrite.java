@@ -76,13 +76,13 @@ public final class Rewrite {
     /** Does some of the work, and returns whether any is left. */
     public boolean step() throws IOException {
         for (long bytes = 0; rows.hasRow() && bytes < BYTES_A_STEP; rows.next()) {
-            Rows row = CopiedDelete.ifErased(rows.row(), erased);
+            Rows row = ErasedRow.orElse(rows.row(), erased);
             long until = rows.until();
             settleLastDelete(row.partition);
             if (isOldest && row.stamp <= horizon.valuesThrough()) {
                 note(row, givenUp.expired);
             } else if (isNeeded(row, until)) {
-                writer.add(row, until, Delete.HIDES_VALUES);
+                writer.addInTurn(row, until, Delete.HIDES_VALUES);
             } else if (row.isDelete && until == Rows.NEVER) {
                 onTombstone(row);
             }
@@ -104,9 +104,9 @@ public final class Rewrite {
 
     private void onTombstone(Rows row) throws IOException {
         if (row.stamp > horizon.tombstonesThrough()) {
-            writer.add(row, Rows.NEVER, Delete.TOMBSTONE);
+            writer.addInTurn(row, Rows.NEVER, Delete.TOMBSTONE);
         } else if (horizon.keepsEnds()) {
-            lastDelete = CopiedDelete.of(row);
+            lastDelete = ErasedRow.copyOf(row);
         } else if (!horizon.equals(Horizon.OF_SNAPSHOTS)) {
             note(row, givenUp.deletes);
         }
@@ -118,7 +118,7 @@ public final class Rewrite {
         if (delete != null && delete.partition == nextPartition) {
             note(delete, givenUp.deletes);
         } else if (delete != null) {
-            writer.add(delete, Rows.NEVER, Delete.LAST_ROW);
+            writer.addInTurn(delete, Rows.NEVER, Delete.LAST_ROW);
         }
     }
 

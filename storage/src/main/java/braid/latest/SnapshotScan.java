@@ -87,7 +87,7 @@ public final class SnapshotScan {
         boolean isPastTheLog = false;
         body.clear();
         for (int seen = 0; rows.hasRow() && bytes < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
-            Rows row = CopiedDelete.ifErased(rows.row(), erased);
+            Rows row = ErasedRow.orElse(rows.row(), erased);
             isPastTheLog = query.isOfLog && row.stamp > point && row.partition + 1 == query.endPartition;
             if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) {
                 break;

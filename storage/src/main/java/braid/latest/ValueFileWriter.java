@@ -72,18 +72,18 @@ final class ValueFileWriter {
         unwritten.writeByte(VERSION);
     }
 
-    /** Adds a row. The reason counts only if it is a delete. */
-    void add(Rows row, long until, Delete reason) throws IOException {
+    /** Adds a row, and if that is large first waits for its turn. The reason counts only if it is a delete. */
+    void addInTurn(Rows row, long until, Delete reason) throws IOException {
         if (row.isLarge()) {
             synchronized (Rows.LARGE_TURN) {
-                copy(row, until, reason);
+                add(row, until, reason);
             }
         } else {
-            copy(row, until, reason);
+            add(row, until, reason);
         }
     }
 
-    private void copy(Rows row, long until, Delete reason) throws IOException {
+    private void add(Rows row, long until, Delete reason) throws IOException {
         if (keys.size() == 0) {
             beginBlock();
         }
@@ -155,21 +155,18 @@ final class ValueFileWriter {
         unwritten.writeFixed(sequence, SEQUENCE_BYTES);
         Bytes smallKeys = compressAndDescribe(keys);
         Bytes smallSections = compressAndDescribe(sections);
-        append(smallKeys);
-        append(smallSections);
-    }
-
-    /** It takes a slice at a time, so that a large row grows no buffer. */
-    private void append(Bytes part) throws IOException {
-        for (int at = 0; at < part.length(); at += BYTES_A_WRITE) {
-            unwritten.writeRaw(part.slice(at, Math.min(BYTES_A_WRITE, part.length() - at)));
+        unwritten.writeRaw(smallKeys);
+        int at = 0;
+        do { // A slice at a time, so that a large row grows no buffer.
+            unwritten.writeRaw(smallSections.slice(at, Math.min(BYTES_A_WRITE, smallSections.length() - at)));
             if (unwritten.size() >= BYTES_A_WRITE) {
                 write(unwritten.size() - unwritten.size() % CheckedPages.PAGE_BYTES);
             }
-        }
+            at += BYTES_A_WRITE;
+        } while (at < smallSections.length());
     }
 
-    private Bytes compressAndDescribe(ByteWriter part) {
+private Bytes compressAndDescribe(ByteWriter part) {
         Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());

@@ -18,7 +18,7 @@ public final class ValueImport {
     /** Adds the next rows, by partition and sequence number. */
     public void add(List<Piece> pieces) throws IOException {
         for (Rows row = LogRows.of(pieces, none -> {}).after(0, 0); row.partition != PartitionIds.END; row.next()) {
-            writer.add(row, Rows.NEVER, ValueFileWriter.Delete.TOMBSTONE);
+            writer.addInTurn(row, Rows.NEVER, ValueFileWriter.Delete.TOMBSTONE);
         }
     }
 

@@ -207,8 +207,17 @@ public final class FrontendContext {
         return keepingOf(feed).compaction() != null;
     }
 
-    /** Returns what a table keeps beyond its history, as far as the node has heard. */
-    public Keeping keepingOf(Feed feed) {
+    /** Returns whether the topic compacts its new records too, which must then have keys. */
+    public boolean isCompacting(Feed feed) {
+        return keepingOf(feed).needsKeys();
+    }
+
+    /** Returns whether the catalog must hear of a record without a key before that is saved in a table. */
+    public boolean isNotedAsAllKeyed(Feed table) {
+        return keepingOf(table).keyFacts().allKeyedIn() != 0;
+    }
+
+    private Keeping keepingOf(Feed feed) {
         Keeping known = kept.get(feed.id());
         return known == null ? Keeping.none(feed.id()) : known;
     }

@@ -79,7 +79,7 @@ public final class Seeks {
                 .thenCompose(edge -> {
                     if (which == EARLIEST_TIMESTAMP
                             && edge.changes() > 0
-                            && call.context().keepingOf(feed).policy() == null) {
+                            && !call.context().isCompacting(feed)) {
                         StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
                     }
                     if (edge.passesOverChanges()) {

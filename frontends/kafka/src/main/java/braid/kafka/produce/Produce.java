@@ -184,7 +184,7 @@ public final class Produce {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
-        List<Integer> keyless = broker.context.keepingOf(table).needsKeys() ? decoded.keyless() : List.of();
+        List<Integer> keyless = broker.context.isCompacting(table) ? decoded.keyless() : List.of();
         if (!keyless.isEmpty()) {
             answer.setRecordErrors(keyless.stream()
                     .map(place -> new BatchIndexAndErrorMessage().setBatchIndex(place))
@@ -192,7 +192,7 @@ public final class Produce {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
         }
-        if (broker.context.keepingOf(table).keyFacts().allKeyedIn() != 0
+        if (broker.context.isNotedAsAllKeyed(table)
                 && !decoded.keyless().isEmpty()) {
             return broker.keyPlacement.allowKeyless(call, table);
         }

@@ -7,9 +7,9 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 
-/** A delete that outlasts the position of its source: a copy of one, or what an erasure leaves of a row. */
-final class CopiedDelete extends Rows {
-    private CopiedDelete(Rows row, Bytes change) {
+/** A row without a value, which outlasts the position of its source: what an erasure leaves of a row, or a copy of a delete. */
+final class ErasedRow extends Rows {
+    private ErasedRow(Rows row, Bytes change) {
         ByteReader in = change.reader();
         partition = row.partition;
         sequence = row.sequence;
@@ -24,12 +24,12 @@ final class CopiedDelete extends Rows {
     }
 
     /** Copies the present row of a source, which is a delete. */
-    static Rows of(Rows row) {
-        return new CopiedDelete(row, changeOf(row));
+    static Rows copyOf(Rows row) {
+        return new ErasedRow(row, changeOf(row));
     }
 
     /** Returns the present row of a source, or what stands in its place if it is erased. */
-    static Rows ifErased(Rows row, ErasedKeys erased) {
+    static Rows orElse(Rows row, ErasedKeys erased) {
         return erased.mayCover(row.partition, row.stamp)
                         && erased.covers(
                                 row.partition, row.stamp, new Bytes(row.keyArray, row.keyOffset, row.keyLength))
@@ -42,7 +42,7 @@ final class CopiedDelete extends Rows {
         change.read(changeOf(row).reader());
         ByteWriter erased = new ByteWriter();
         change.writeErased(erased);
-        return new CopiedDelete(row, erased.view());
+        return new ErasedRow(row, erased.view());
     }
 
     private static Bytes changeOf(Rows row) {
