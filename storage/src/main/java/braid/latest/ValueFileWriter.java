@@ -166,7 +166,7 @@ final class ValueFileWriter {
         } while (at < smallSections.length());
     }
 
-private Bytes compressAndDescribe(ByteWriter part) {
+    private Bytes compressAndDescribe(ByteWriter part) {
         Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());

@@ -192,8 +192,7 @@ public final class Produce {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
         }
-        if (broker.context.isNotedAsAllKeyed(table)
-                && !decoded.keyless().isEmpty()) {
+        if (broker.context.isNotedAsAllKeyed(table) && !decoded.keyless().isEmpty()) {
             return broker.keyPlacement.allowKeyless(call, table);
         }
         long length = decoded.changes().length();
