@@ -2,6 +2,8 @@ package braid.latest;
 
 import braid.host.Background;
 import braid.host.Disk;
+import braid.model.ChangeFormat;
+import braid.model.Stamps;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Codec;
@@ -32,6 +34,16 @@ final class ValueFileWriter {
     /** An index that gets this long loses every other entry. */
     private static final int MOST_INDEXED_BLOCKS = 2048;
 
+    /** Why a file has a delete, which decides when it is rewritten without it. */
+    enum Delete {
+        /** Its key may have earlier values in this file or another. */
+        HIDES_VALUES,
+        /** Only Kafka's consumers need it. */
+        TOMBSTONE,
+        /** It stays until its partition has a later row. */
+        LAST_ROW
+    }
+
     private record Indexed(long partitionBefore, long sequenceBefore, long offset) {}
 
     private final ValueFile.Name name;
@@ -48,6 +60,7 @@ final class ValueFileWriter {
     private long firstDelete = Long.MAX_VALUE;
     private long firstTombstone = Long.MAX_VALUE;
     private long firstStamp = Long.MAX_VALUE;
+    private long timeLead = 1;
 
     private long partition;
     private long sequence;
@@ -59,8 +72,18 @@ final class ValueFileWriter {
         unwritten.writeByte(VERSION);
     }
 
-    /** A delete that {@code hidesValues} may have earlier values of its key in this file or another. */
-    void add(Rows row, long until, boolean hidesValues) throws IOException {
+    /** Adds a row, and if that is large first waits for its turn. The reason counts only if it is a delete. */
+    void addInTurn(Rows row, long until, Delete reason) throws IOException {
+        if (row.isLarge()) {
+            synchronized (Rows.LARGE_TURN) {
+                add(row, until, reason);
+            }
+        } else {
+            add(row, until, reason);
+        }
+    }
+
+    private void add(Rows row, long until, Delete reason) throws IOException {
         if (keys.size() == 0) {
             beginBlock();
         }
@@ -75,9 +98,12 @@ final class ValueFileWriter {
         sequence = row.sequence;
         stamp = row.stamp;
         rows++;
-        firstDelete = row.isDelete && hidesValues ? Math.min(firstDelete, stamp) : firstDelete;
-        firstTombstone = row.isDelete && !hidesValues ? Math.min(firstTombstone, stamp) : firstTombstone;
+        firstDelete = Math.min(firstDelete, row.isDelete && reason == Delete.HIDES_VALUES ? stamp : until);
+        firstTombstone = row.isDelete && reason == Delete.TOMBSTONE ? Math.min(firstTombstone, stamp) : firstTombstone;
         firstStamp = Math.min(firstStamp, stamp);
+        long timestamp = ChangeFormat.timestampIn(
+                row.flags, sections.view().array(), sections.size() - row.sectionsLength, row.sectionsLength);
+        timeLead = Math.max(timeLead, Math.max(0, timestamp) - Stamps.toMillis(stamp));
         if (keys.size() + sections.size() >= BLOCK_BYTES) {
             endBlock();
         }
@@ -100,7 +126,7 @@ final class ValueFileWriter {
         }
         write(unwritten.size());
         file.finish();
-        return new ValueFile(name, written, indexAt, rows, firstDelete, firstTombstone, firstStamp);
+        return new ValueFile(name, written, indexAt, rows, firstDelete, firstTombstone, firstStamp, timeLead);
     }
 
     private long length() {
@@ -130,10 +156,14 @@ final class ValueFileWriter {
         Bytes smallKeys = compressAndDescribe(keys);
         Bytes smallSections = compressAndDescribe(sections);
         unwritten.writeRaw(smallKeys);
-        unwritten.writeRaw(smallSections);
-        if (unwritten.size() >= BYTES_A_WRITE) {
-            write(unwritten.size() - unwritten.size() % CheckedPages.PAGE_BYTES);
-        }
+        int at = 0;
+        do { // A slice at a time, so that a large row grows no buffer.
+            unwritten.writeRaw(smallSections.slice(at, Math.min(BYTES_A_WRITE, smallSections.length() - at)));
+            if (unwritten.size() >= BYTES_A_WRITE) {
+                write(unwritten.size() - unwritten.size() % CheckedPages.PAGE_BYTES);
+            }
+            at += BYTES_A_WRITE;
+        } while (at < smallSections.length());
     }
 
     private Bytes compressAndDescribe(ByteWriter part) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.KeyFacts;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Definition;
 import braid.link.LinkProtocol.Done;
@@ -27,6 +28,7 @@ import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.topic.broker.TopicProtocol.ReadPartitioners;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Keeps in the catalog where a table's Kafka producers may put a key, whether a feed has a topic, what its earliest offset gives, and in what format. */
@@ -34,8 +36,10 @@ final class TopicRules {
     private final Leaders leaders;
     private final CatalogCopy catalog;
     private final Editor editor;
+    private final TopicEditor topics;
 
-    TopicRules(Leaders leaders, CatalogCopy catalog, Editor editor) {
+    TopicRules(Leaders leaders, CatalogCopy catalog, Editor editor, TopicEditor topics) {
+        this.topics = topics;
         this.leaders = leaders;
         this.catalog = catalog;
         this.editor = editor;
@@ -50,9 +54,7 @@ final class TopicRules {
     }
 
     void start() {
-        editor.serve(
-                SetPartitioner.class,
-                request -> order(request.ticket(), request.table(), feed -> setting(feed, request.partitioner())));
+        editor.serve(SetPartitioner.class, this::setPartitioner);
         editor.serve(
                 AllowUnaligned.class,
                 request -> order(
@@ -75,6 +77,30 @@ final class TopicRules {
         editor.serve(ProposePartitioner.class, this::narrow);
     }
 
+    private CompletableFuture<Created> setPartitioner(SetPartitioner request) {
+        Feed seen = catalog.feed(request.table());
+        CompletableFuture<Boolean> isEmpty = seen != null && movesKeys(seen, setting(seen, request.partitioner()))
+                ? topics.isEmpty(seen)
+                : completedFuture(false);
+        return isEmpty.thenCompose(empty -> order(request.ticket(), request.table(), (draft, table) -> {
+            Feed changed = setting(table, request.partitioner());
+            if (!empty && movesKeys(table, changed)) {
+                KeepingEditor.notePlacing(draft, catalog, table.id(), KeyFacts.MOVED);
+            }
+            return changed;
+        }));
+    }
+
+    /** Returns whether a new rule may send a saved key to another partition. Under {@code any} that is up to the producers. */
+    private static boolean movesKeys(Feed before, Feed after) {
+        KeyRule was = before.keyRule();
+        KeyRule now = after.keyRule();
+        return before.isPinned()
+                && before.kafkaPartitions() > 1
+                && now != null
+                && (was == null || !was.candidates().containsAll(now.candidates()));
+    }
+
     /** A table that learns its partitioner already keeps what it has learnt, or its keys could be split. */
     private static Feed setting(Feed table, Partitioner partitioner) {
         Feed declared = declaring(table, partitioner);
@@ -89,13 +115,17 @@ final class TopicRules {
     }
 
     private CompletableFuture<Created> order(long ticket, String name, UnaryOperator<Feed> change) {
+        return order(ticket, name, (draft, feed) -> change.apply(feed));
+    }
+
+    private CompletableFuture<Created> order(long ticket, String name, BiFunction<Draft, Feed, Feed> change) {
         return editor.decide(draft -> {
             Feed feed = catalog.feed(name);
             if (feed == null) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND, "There is no table or feed named '" + name + "'. See 'braid feed list'.");
             }
-            Feed changed = change.apply(feed);
+            Feed changed = change.apply(draft, feed);
             store(draft, feed, changed);
             editor.orders().confirm(draft, RequestOrdering.feed(name), ticket);
             return new Created(changed);
