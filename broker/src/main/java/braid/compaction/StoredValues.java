@@ -9,6 +9,7 @@ import braid.latest.ValueFile;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Piece;
+import braid.model.Stamps;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.wire.Records;
@@ -42,6 +43,14 @@ public final class StoredValues {
     public boolean areKept(int table) {
         Listing listing = TableValues.listingIn(registers, table);
         return listing != null && !listing.isReleased();
+    }
+
+    /** Returns the stamp up to which the files have a table's values, if another replica has lost more of them than this one. Otherwise 0. */
+    public long throughIfBetter(int table, long lostElsewhere) {
+        Listing listing = TableValues.listingIn(registers, table);
+        return listing != null && !listing.files().isEmpty() && ValueLosses.notedIn(listing) < lostElsewhere
+                ? listing.through()
+                : Stamps.NONE;
     }
 
     /** Returns whether the replica was still copying a file that may have rows between two stamps. */

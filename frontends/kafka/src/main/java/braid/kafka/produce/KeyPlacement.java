@@ -3,12 +3,14 @@ package braid.kafka.produce;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Call;
 import braid.link.Futures;
+import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KeyRule;
 import braid.model.Partitioner;
+import braid.protocol.CompactedProtocol.AllowKeyless;
 import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
@@ -72,6 +74,12 @@ public final class KeyPlacement {
         return null;
     }
 
+    /** Returns what a table's first record without a key must wait for: the readers of its snapshots learn of it from the catalog. */
+    CompletableFuture<Void> allowKeyless(Call<?> call, Feed table) {
+        Asking earlier = asking.get(table.identity());
+        return earlier != null ? earlier.ended : ask(call, table, new AllowKeyless(table.id()));
+    }
+
     private void count(Call<?> call, Feed table, Set<Integer> keys) {
         KeyRule rule = call.context().current(table).keyRule();
         if (rule == null || rule.isFirm() || rule.keys().containsAll(keys)) {
@@ -87,13 +95,17 @@ public final class KeyPlacement {
         }
     }
 
-    /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
     private CompletableFuture<Void> propose(Call<?> call, Feed table, List<Partitioner> fitting, Set<Integer> keys) {
+        return ask(call, table, new ProposePartitioner(table.id(), table.identity(), fitting, List.copyOf(keys)));
+    }
+
+    /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
+    private CompletableFuture<Void> ask(Call<?> call, Feed table, Request<?> change) {
         Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
         asking.put(table.identity(), now);
         var unused = call.caller()
                 .client
-                .call(new ProposePartitioner(table.id(), table.identity(), fitting, List.copyOf(keys)))
+                .call(change)
                 .thenCompose(done -> call.context().refreshCatalog())
                 .whenComplete((fresh, failure) -> {
                     asking.remove(table.identity());
