@@ -78,7 +78,10 @@ final class SourceTablesTest extends SourceFixture {
                     migrations++;
                 }
                 case "r" -> awaitsCopy = false;
-                case "" -> assertThat(awaitsCopy && value.get("except").isEmpty()).as("%s", value).isFalse();
+                case "" ->
+                    assertThat(awaitsCopy && value.get("except").isEmpty())
+                            .as("%s", value)
+                            .isFalse();
                 default -> {}
             }
         }

@@ -74,7 +74,9 @@ final class CapturedTables {
             return refuse(table.get(), place);
         }
         // A truncation does not count, since it removes only the partition's own rows.
-        table.filter(Table::sharesKeys).ifPresent(it -> doubts.onPartitionWritten(it, place.transaction().xid()));
+        table.filter(Table::sharesKeys)
+                .ifPresent(
+                        it -> doubts.onPartitionWritten(it, place.transaction().xid()));
         return table;
     }
 

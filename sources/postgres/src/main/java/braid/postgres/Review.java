@@ -100,7 +100,8 @@ final class Review {
         Table earlier = captured.get(table.id());
         boolean misfits = doubts.takeMisfits(table, survey.snapshot());
         Table before = known.get(table.id());
-        if (earlier == null && (!everSurveyed || (before != null && before.root().equals(table.root())))) {
+        if (earlier == null
+                && (!everSurveyed || (before != null && before.root().equals(table.root())))) {
             return Optional.empty(); // Its first copy, or the end of a suspension.
         } else if ((earlier == null || earlier.wasAdopted()) && !wasHeardFromItsFirstRow(table)) {
             return Optional.of(UNHEARD);

@@ -97,7 +97,9 @@ public final class Postgres implements AutoCloseable {
 
     /** Restarts the server with a locale such as ja_JP, under the name ja_JP.UTF-8, that the machine need not have generated. */
     public void addLocale(String name) throws IOException {
-        assumeTrue(Files.exists(Path.of("/usr/share/i18n/locales", name)), "Install Debian's package locales to run this.");
+        assumeTrue(
+                Files.exists(Path.of("/usr/share/i18n/locales", name)),
+                "Install Debian's package locales to run this.");
         Path compiled = Files.createDirectories(locales()).resolve(name + ".UTF-8");
         run(new ProcessBuilder("localedef", "-i", name, "-f", "UTF-8", compiled.toString()));
         stop();
