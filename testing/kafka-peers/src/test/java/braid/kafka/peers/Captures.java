@@ -45,6 +45,10 @@ abstract class Captures extends Peers {
         postgres.close();
     }
 
+    void prepare() throws Exception {
+        postgres.execute(Files.readString(EXAMPLES.resolve("prepare.sql")));
+    }
+
     String connector(String example, String... settings) throws IOException {
         return configure(example, "database.port=" + postgres.port(), String.join("\n", settings))
                 .toString();
@@ -65,10 +69,12 @@ abstract class Captures extends Peers {
 
     void startWorker(String mode, Path worker, String... connectors) throws IOException {
         String classPath = System.getProperty("java.class.path");
-        String transform = EXAMPLES.resolve("WholeChanges.java").toString();
         String classes = folder.resolve("transform").toString();
-        assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-proc:none", "-cp", classPath, "-d", classes, transform))
+        List<String> javac = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", classes));
+        for (String source : List.of("WholeChanges.java", "PastColumns.java", "DistinctNames.java")) {
+            javac.add(EXAMPLES.resolve(source).toString());
+        }
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
                 .isZero();
         ProcessBuilder command = javaWith(
                 classPath + File.pathSeparator + classes, "org.apache.kafka.connect.cli." + mode, worker.toString());

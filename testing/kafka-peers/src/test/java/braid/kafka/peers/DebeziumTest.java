@@ -2,13 +2,16 @@ package braid.kafka.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
+import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -17,11 +20,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class DebeziumTest extends Captures {
     private static final String SHOP_ORDERS = "shop.public.orders";
-
-    @BeforeEach
-    void makeTheTableOfSignals() throws Exception {
-        postgres.execute("create table signals (id varchar(42) primary key, type varchar(32), data text)");
-    }
 
     @Test
     void carriesInsertsUpdatesAndDeletesIntoAFeedOnceThroughKilledNodes() throws Exception {
@@ -111,12 +109,99 @@ class DebeziumTest extends Captures {
         assertThat(events).endsWith("1 d", "1 deleted", "3 c", "4 c");
     }
 
+    @Test
+    void changesThatAreReadAfterAMigrationKeepTheirKeysAndTheirNulls() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key, state text, paid bool default true);
+                create table lines (line int, id int, primary key (id, line));
+                create table notes (id int primary key); alter table notes replica identity full;
+                create table drafts (id int primary key)""");
+        startCapture(NEVER);
+
+        postgres.execute("""
+                insert into orders values (1, null, null); update orders set state = 'placed', paid = false;
+                alter table orders alter state set not null, alter paid set not null;
+                alter table orders rename to purchases;
+                insert into lines values (7, 1); delete from lines; alter table lines rename line to number;
+                insert into lines values (8, 2);
+                insert into notes values (1); delete from notes; alter table notes rename id to note;
+                insert into drafts values (1); drop table drafts""");
+
+        assertThat(read("orders", 2))
+                .containsExactly(
+                        "{id:1} c {id:1,state:null,paid:null}", "{id:1} u {id:1,state:placed,paid:false}");
+        assertThat(read("lines", 4))
+                .containsExactly(
+                        "{id:1,line:7} c {line:7,id:1}",
+                        "{id:1,line:7} d null",
+                        "{id:1,line:7}",
+                        "{id:2,number:8} c {number:8,id:2}");
+        assertThat(read("notes", 3)).containsExactly("{id:1} c {id:1}", "{id:1} d null", "{id:1}");
+        assertThat(read("drafts", 1)).containsExactly("{id:1} c {id:1}");
+    }
+
+    @Test
+    void partitionedAndKeylessTablesAndThoseWithForeignNamesEachGetTheirOwnChanges() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key) partition by range (id);
+                create table orders_1 partition of orders for values from (0) to (100);
+                create table old_tags (id int); create table "顧" (id int primary key); create table "注" (id int primary key)""");
+        startCapture(NEVER);
+
+        postgres.execute("""
+                insert into orders values (1); insert into "顧" values (1); insert into "注" values (2);
+                insert into old_tags values (1); update old_tags set id = 2;
+                create table new_tags (id int); insert into new_tags values (1); delete from new_tags""");
+
+        assertThat(read("orders", 1)).containsExactly("{id:1} c {id:1}");
+        assertThat(read("_u9867", 1)).containsExactly("{id:1} c {id:1}");
+        assertThat(read("_u6ce8", 1)).containsExactly("{id:2} c {id:2}");
+        assertThat(read("old_tags", 2)).containsExactly("c {id:1}", "u {id:2}");
+        assertThat(read("new_tags", 2)).startsWith("c {id:1}", "d null");
+    }
+
+    /** A snapshot leaves out a row that is updated meanwhile, so the update must have all of it. */
+    @Test
+    void aSnapshotTakesGeneratedColumnsAndAnUpdateHasTheLargeOnes() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key, twice int generated always as (2 * id) stored);
+                create table docs (id int primary key, body text); alter table docs alter body set storage external;
+                insert into orders values (1); insert into docs values (1, repeat('x', 3000))""");
+        startCapture(NEVER);
+
+        askForASnapshot();
+        postgres.execute("update docs set id = id; update docs set id = 2");
+
+        assertThat(read("orders", 1)).singleElement().asString().startsWith("{id:1} r {id:1");
+        assertThat(read("docs", 4)).endsWith("{id:2} c {id:2,body:" + "x".repeat(3000) + "}");
+    }
+
+    /** Returns at least so many of a table's events, each as its key, its kind and its row. */
+    private List<String> read(String table, int count) throws Exception {
+        awaitTable("shop.public." + table);
+        Reader feed = braid.reader(ReadOptions.feed("shop.public." + table));
+        List<String> read = new ArrayList<>();
+        await(count + " events of " + table, () -> {
+            for (Batch batch = feed.poll(); batch != null; batch = feed.poll()) {
+                for (Change change : batch) {
+                    JsonNode event = change.value() == null ? null : json.readTree(change.valueText());
+                    String rest = event == null ? "" : event.get("op") + " " + event.get("after");
+                    String key = change.keyText().startsWith("{") ? change.keyText() : "";
+                    read.add((key + " " + rest).strip().replace("\"", ""));
+                }
+            }
+            return read.size() >= count;
+        });
+        return read;
+    }
+
     private void askForASnapshot() throws Exception {
         postgres.execute("""
                 insert into signals values (gen_random_uuid(), 'execute-snapshot', '{"data-collections": ["public.orders"]}')""");
     }
 
     private void startCapture(Duration storeEvery, String... settings) throws Exception {
+        prepare();
         startWorker(storeEvery, connector("debezium.properties", settings));
         awaitTheSlot();
     }

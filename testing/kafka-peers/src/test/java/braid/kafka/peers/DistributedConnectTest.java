@@ -30,9 +30,8 @@ class DistributedConnectTest extends Captures {
 
     @Test
     void copyStaysEqualThroughTheDeathOfNodesAndOfEveryWorkerAfterRetention() throws Exception {
-        postgres.execute("""
-                create table signals (id varchar(42) primary key, type varchar(32), data text);
-                create table orders (id int primary key, state text)""");
+        postgres.execute("create table orders (id int primary key, state text)");
+        prepare();
         startWorker();
         startWorker();
         Properties settings = new Properties();
