@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
@@ -9,8 +10,9 @@ import java.util.Arrays;
  * What a frontend knows of the connection by which an idempotent Kafka producer's batch came.
  *
  * @param id a random number
+ * @param exclusiveName unless 0, a hash that the producer shares with those that it replaces, and that replace it
  */
-public record ProducerConnection(long id, Client client, Answered answered) {
+public record ProducerConnection(long id, Client client, Answered answered, @Since(9) long exclusiveName) {
     /** The software that the client has named. */
     public enum Client {
         /** Keeps a batch whole, and goes on at another node while batches are unanswered. */
@@ -59,6 +61,10 @@ public record ProducerConnection(long id, Client client, Answered answered) {
         public boolean hasFailedBeside(int inEpoch, int sequence) {
             return inEpoch == epoch && sequence == failedBeside;
         }
+    }
+
+    public ProducerConnection(long id, Client client, Answered answered) {
+        this(id, client, answered, 0);
     }
 
     public ProducerConnection(long id, Client client) {

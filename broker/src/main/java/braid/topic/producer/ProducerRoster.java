@@ -1,5 +1,6 @@
 package braid.topic.producer;
 
+import java.util.concurrent.CompletableFuture;
 import braid.catalog.Catalog;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
@@ -38,9 +39,14 @@ public final class ProducerRoster {
     }
 
     /** Returns an id, and tells the nodes that can have a section's intake. */
-    public long begin() {
+    public CompletableFuture<Long> begin(boolean hasTurn) {
+        return hasTurn
+                ? ProducerIds.nextInTurn(context).thenApply(this::announce)
+                : CompletableFuture.completedFuture(announce(ProducerIds.next(context.loop().random(), context.catalog())));
+    }
+
+    private long announce(long id) {
         Catalog catalog = context.catalog();
-        long id = ProducerIds.next(context.loop().random(), catalog);
         int step = KafkaProtocol.sectionSize(catalog.foundingShards());
         tell(
                 context,

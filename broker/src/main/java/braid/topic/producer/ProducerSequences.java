@@ -2,6 +2,9 @@ package braid.topic.producer;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.wire.Since;
+import braid.catalog.Catalog;
+import braid.catalog.OffsetBases;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
@@ -53,6 +56,11 @@ public final class ProducerSequences {
     /** As many as a producer may have in flight on one connection. */
     static final int RECENT_BATCHES = 5;
 
+    private static final int FIRST_SINCE = 9;
+
+    /** A producer that has come so far has no batch left from before its first, and its numbers will wrap. */
+    private static final int FAR = 1 << 29;
+
     private static final long[] NONE = {};
     private static final int FEW_MARKS = 1024;
     private static final int MAX_MARKS = 16_384;
@@ -76,6 +84,7 @@ public final class ProducerSequences {
      * @param reuses for how many more batches the producer may take a number back without being refused for it
      * @param skipped how many numbers from {@code next} on a refused batch has used up, so that the producer may pass them
      * @param precedesLoss whether it was made before the last loss, though it was inherited in one entry with the record of that
+     * @param first unless 0, the number with which this epoch came here from a dropped table. Nothing before it is saved here.
      */
     private record Mark(
             long producer,
@@ -91,7 +100,8 @@ public final class ProducerSequences {
             @Nullable Doubt storedDoubt,
             @Nullable ReusedSequences storedUnanswered,
             int skipped,
-            boolean precedesLoss) {
+            boolean precedesLoss,
+            @Since(FIRST_SINCE) int first) {
         Mark(
                 long producer,
                 int epoch,
@@ -101,6 +111,10 @@ public final class ProducerSequences {
                 int fences,
                 RecordFingerprints traces,
                 Doubt doubt) {
+            this(producer, epoch, next, recent, usedAt, fences, traces, doubt, 0);
+        }
+
+        Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, RecordFingerprints traces, Doubt doubt, int first) {
             this(
                     producer,
                     epoch,
@@ -115,7 +129,8 @@ public final class ProducerSequences {
                     doubt.batches() > 0 ? doubt : null,
                     null,
                     0,
-                    false);
+                    false,
+                    first);
         }
 
         Mark withReuses(int count, ReusedSequences unanswered, int nowSkipped) {
@@ -133,7 +148,8 @@ public final class ProducerSequences {
                     storedDoubt,
                     unanswered.isEmpty() ? null : unanswered,
                     nowSkipped,
-                    false);
+                    false,
+                    first);
         }
 
         Mark bequeathed(long uptime, boolean isBeforeLoss) {
@@ -151,7 +167,7 @@ public final class ProducerSequences {
                     storedDoubt,
                     storedUnanswered == null ? null : storedUnanswered.earlierBy(uptime),
                     skipped,
-                    precedesLoss || isBeforeLoss);
+                    precedesLoss || isBeforeLoss, first);
         }
 
         ReusedSequences unanswered(long now) {
@@ -235,6 +251,9 @@ public final class ProducerSequences {
     boolean accept(ProducerBatch batch, long now) {
         String key = keyOf(batch);
         Mark mark = markOf(key, batch, now);
+        if (batch.connection().exclusiveName() != 0) {
+            requireNotReplaced(batch, now);
+        }
         long print = printOf(batch);
         boolean keepsFencedEpoch = mark.fences > 0 && batch.epoch() <= mark.epoch;
         if (keepsFencedEpoch) {
@@ -253,7 +272,8 @@ public final class ProducerSequences {
             }
             if (batch.connection().client() != Client.OTHER) {
                 // While one node owes a producer this answer, any number of later batches can pass through another.
-                boolean wasPassed = !isBefore((int) (mark.recent[0] >>> 32), endOf(batch));
+                boolean wasPassed = !isBefore((int) (mark.recent[0] >>> 32), endOf(batch))
+                        && (mark.first == 0 || !isBefore(batch.sequence(), mark.first));
                 throw wasPassed ? savedLongAgo(batch) : numberUsed(batch);
             }
         }
@@ -304,9 +324,10 @@ public final class ProducerSequences {
         long[] recent = append(sameEpoch ? before(batch, mark.recent) : NONE, print);
         int skipped = sameEpoch && isInTurn ? Math.max(0, mark.skipped - plus(endOf(batch), -mark.next)) : 0;
         int reuses = mayHideARetry ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
+        int first = sameEpoch && plus(batch.sequence(), -mark.first) < FAR ? mark.first : 0;
         put(
                 key,
-                new Mark(batch.producer(), batch.epoch(), endOf(batch), recent, now, 0, traces, Doubt.NONE)
+                new Mark(batch.producer(), batch.epoch(), endOf(batch), recent, now, 0, traces, Doubt.NONE, first)
                         .withReuses(reuses, unanswered, skipped));
         return true;
     }
@@ -363,8 +384,34 @@ public final class ProducerSequences {
                     ? fenceForgotten(key, batch, now)
                     : outOfTurn(batch);
         }
+        if (!goesOn && batch.sequence() > 0 && mayFollowADroppedTable(batch)) {
+            if (!gaps.persists(key, batch, now)) {
+                throw outOfTurn(batch);
+            }
+            return new Mark(batch.producer(), batch.epoch(), batch.sequence(), NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE, batch.sequence());
+        }
         int next = goesOn ? batch.sequence() : 0;
         return new Mark(batch.producer(), batch.epoch(), next, NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE);
+    }
+
+    /** A client goes on counting by the topic's name. */
+    private boolean mayFollowADroppedTable(ProducerBatch batch) {
+        Catalog catalog = context.catalog();
+        return shard.registers().version() >= FIRST_SINCE
+                && OffsetBases.of(catalog, Splitter.feedOf(batch, catalog), batch.stream()).first() > 0;
+    }
+
+    /** A mark under the producers' name, which has no batches, says which of them is the latest to have come to the partition. */
+    private void requireNotReplaced(ProducerBatch batch, long now) {
+        String key = keyOf(batch.table(), batch.stream(), batch.connection().exclusiveName()) + "-latest";
+        Mark latest = find(key);
+        if (latest != null && ProducerIds.isLater(latest.producer, batch.producer(), context.catalog())) {
+            throw new BraidException(
+                    ErrorCode.FENCED, "A later producer with the same exclusive client.id has taken this partition over.");
+        }
+        if (latest == null || latest.producer != batch.producer() || now - latest.usedAt > SWEEP_MICROS) {
+            put(key, new Mark(batch.producer(), 0, 0, NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE));
+        }
     }
 
     /** Fences an epoch that begins with records that may be saved. */

@@ -12,6 +12,8 @@ import java.util.Map;
 final class SequenceGaps {
     private static final long PATIENCE_MICROS = 10_000_000;
     private static final int PATIENCE_ATTEMPTS = 5;
+    private static final long BRIEF_MICROS = 1_000_000;
+    private static final int FEW_ATTEMPTS = 3;
 
     /** Far longer than a client pauses between attempts. */
     private static final long ABANDONED_MICROS = 600_000_000;
@@ -25,6 +27,15 @@ final class SequenceGaps {
 
     /** Notes an attempt with a batch that is out of turn, and returns whether to give up on its predecessor. */
     boolean isLasting(String mark, ProducerBatch batch, long now) {
+        return hasLasted(mark, batch, now, PATIENCE_ATTEMPTS, PATIENCE_MICROS);
+    }
+
+    /** Does the same for a batch whose predecessor may well have gone to a dropped table. */
+    boolean persists(String mark, ProducerBatch batch, long now) {
+        return hasLasted(mark, batch, now, FEW_ATTEMPTS, BRIEF_MICROS);
+    }
+
+    private boolean hasLasted(String mark, ProducerBatch batch, long now, int attempts, long micros) {
         Gap gap = byMark.get(mark);
         if (gap == null || batch.epoch() != gap.epoch || ProducerSequences.isBefore(batch.sequence(), gap.sequence)) {
             if (gap != null || byMark.size() < MAX_GAPS) {
@@ -36,7 +47,7 @@ final class SequenceGaps {
             return false;
         }
         byMark.put(mark, new Gap(gap.epoch, gap.sequence, gap.since, gap.attempts + 1));
-        return gap.attempts + 1 >= PATIENCE_ATTEMPTS && now - gap.since >= PATIENCE_MICROS;
+        return gap.attempts + 1 >= attempts && now - gap.since >= micros;
     }
 
     void close(String mark) {

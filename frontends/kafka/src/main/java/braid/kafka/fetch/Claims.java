@@ -243,16 +243,24 @@ public final class Claims {
         call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isOpen::get);
     }
 
+    /** A feed that has taken a dropped one's name shares no offset with it but 0, which is the beginning of either. */
+    private long existing(TopicPartition name, Claim in, long offset) {
+        if (in.numbering.first() > 0) {
+            origins.put(name, in.feed.identity());
+        }
+        return offset;
+    }
+
     private CompletableFuture<Long> requireExists(
             Call<?> call, Feed feed, TopicPartition name, long offset, @Nullable Claim known) {
         if (known != null && known.feed.identity() == feed.identity() && has(call, known, offset)) {
-            return completedFuture(offset);
+            return completedFuture(existing(name, known, offset));
         }
         return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenCompose(end -> {
             committed.put(name, new Claim(feed, name.partition(), end));
             String fault = Numbering.of(end).faultOf(offset, end.changes());
             if (fault.isEmpty()) {
-                return completedFuture(offset);
+                return completedFuture(existing(name, new Claim(feed, name.partition(), end), offset));
             }
             // A recovered shard answers before every node has heard of its recovery.
             return call.caller()

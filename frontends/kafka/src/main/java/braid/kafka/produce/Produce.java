@@ -17,7 +17,6 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.ProducerConnection;
@@ -74,7 +73,7 @@ public final class Produce {
                     reply.setErrorCode(MissingFeatures.refuseTransactions(call).code()));
         }
         return KafkaErrors.orElse(
-                call.caller().client.call(new NewProducer()).thenApply(made -> reply.setProducerId(made.id())),
+                ExclusiveProducers.begin(call).thenApply(made -> reply.setProducerId(made.id())),
                 why -> reply.setErrorCode(
                         (why.isRetryable() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.CLUSTER_AUTHORIZATION_FAILED)
                                 .code()));
@@ -289,7 +288,7 @@ public final class Produce {
                                 new ProducerConnection(
                                         call.connection().id,
                                         client,
-                                        call.connection().answers.before(asked))))
+                                        call.connection().answers.before(asked), ExclusiveProducers.nameOf(call, batch.producerId()))))
                 .whenComplete((offset, failure) -> {
                     if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
                         asked.refusal = refusal.code();
