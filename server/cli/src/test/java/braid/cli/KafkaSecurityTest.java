@@ -3,6 +3,8 @@ package braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.errors.GroupNotEmptyException;
 import braid.cli.SecuredCluster.Issued;
 import braid.host.tls.Secrets;
 import braid.model.Right;
@@ -218,6 +220,40 @@ final class KafkaSecurityTest extends SecuredFixture {
             owner.commitSync();
             other.subscribe(List.of("changes"));
             assertThatThrownBy(() -> firstValue(other)).isInstanceOf(GroupAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aRightOnAllNamesShowsAnotherOwnersGroupAndAnAdminManagesItButNeitherJoins() throws Exception {
+        Map<String, Object> group = Map.of("group.id", "watched");
+        String ofWatcher = cluster.token(Level.READ, "*").secret();
+        String ofAdmin = cluster.token(Level.ADMIN, "*").secret();
+        TopicPartition partition = new TopicPartition("changes", 0);
+        var rewound = Map.of(partition, new OffsetAndMetadata(0, "rewound"));
+        try (var watcher = Admin.create(settings(ofWatcher, Map.of()));
+                var admin = Admin.create(settings(ofAdmin, Map.of()))) {
+            try (var owner = consumer(cluster.token(Level.READ, "changes").secret(), group);
+                    var intruder = consumer(ofAdmin, group)) {
+                owner.subscribe(List.of("changes"));
+                firstValue(owner);
+                owner.commitSync();
+
+                assertThat(watcher.describeConsumerGroups(List.of("watched")).all().get().values())
+                        .singleElement()
+                        .satisfies(described -> assertThat(described.members()).hasSize(1));
+                intruder.subscribe(List.of("changes"));
+                assertThatThrownBy(() -> firstValue(intruder)).isInstanceOf(GroupAuthorizationException.class);
+                assertThatThrownBy(admin.deleteConsumerGroups(List.of("watched")).all()::get)
+                        .hasCauseInstanceOf(GroupNotEmptyException.class);
+            }
+            assertThatThrownBy(watcher.alterConsumerGroupOffsets("watched", rewound).all()::get)
+                    .hasCauseInstanceOf(GroupAuthorizationException.class);
+            assertThatThrownBy(watcher.deleteConsumerGroups(List.of("watched")).all()::get)
+                    .hasCauseInstanceOf(GroupAuthorizationException.class);
+
+            admin.alterConsumerGroupOffsets("watched", rewound).all().get();
+
+            admin.deleteConsumerGroups(List.of("watched")).all().get();
         }
     }
 

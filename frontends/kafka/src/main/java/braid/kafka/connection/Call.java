@@ -1,5 +1,13 @@
 package braid.kafka.connection;
 
+import braid.client.BraidClient;
+import braid.link.Futures;
+import braid.model.Right.Level;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import braid.host.Loop;
 import braid.kafka.Broker;
 import braid.kafka.KafkaErrors;
@@ -58,9 +66,27 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
         return broker.loop;
     }
 
-    /** Returns the caller's consumer group of this name, if this frontend coordinates it. */
+    /** Returns the consumer group of this name, if this frontend coordinates it and the caller may make this request of it. */
     public CompletableFuture<StoredGroup> group(String name) {
-        return broker.coordinator.find(caller(), name);
+        return broker.coordinator
+                .find(caller(), name)
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.FORBIDDEN) && isAllowedOfAnyGroup()
+                        ? broker.coordinator.findAny(name)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Returns the client with which to read a group's record. Any right on all names lets a token see every group. */
+    public BraidClient groupReader() {
+        return caller().identity.mayEverywhere(Level.SEE) ? broker.own.client : caller().client;
+    }
+
+    /** No right lets a token be a member of another owner's group. */
+    private boolean isAllowedOfAnyGroup() {
+        boolean looks = request instanceof DescribeGroupsRequestData || request instanceof ConsumerGroupDescribeRequestData;
+        boolean manages = request instanceof DeleteGroupsRequestData
+                || request instanceof OffsetDeleteRequestData
+                || (request instanceof OffsetCommitRequestData commit && commit.generationIdOrMemberEpoch() < 0);
+        return (looks || manages) && caller().identity.mayEverywhere(manages ? Level.ADMIN : Level.SEE);
     }
 
     public Caller caller() {

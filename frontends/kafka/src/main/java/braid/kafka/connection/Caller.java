@@ -221,6 +221,11 @@ public final class Caller implements Callers.Caller {
         return answer;
     }
 
+    /** Returns whether the cluster has ever been restored, or recovered by force. */
+    public boolean hasHeardOfALoss() {
+        return context.recoveries() > 0;
+    }
+
     public ShardMap shardMap() {
         return context.shardMap();
     }

@@ -76,12 +76,10 @@ public final class Seeks {
         }
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
+                .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() > 0 && !call.context().isCompacting(feed)
+                        ? StateInTopics.requireNoneIn(feed, call).thenApply(none -> edge)
+                        : completedFuture(edge))
                 .thenCompose(edge -> {
-                    if (which == EARLIEST_TIMESTAMP
-                            && edge.changes() > 0
-                            && !call.context().isCompacting(feed)) {
-                        StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
-                    }
                     if (edge.passesOverChanges()) {
                         call.complain("cannot read %s-%d from its beginning: %s"
                                 .formatted(feed.name(), stream, edge.whyNoBeginning()));

@@ -1,5 +1,10 @@
 package braid.kafka.fetch;
 
+import braid.kafka.connection.Call;
+import braid.model.Feed;
+import braid.protocol.CompactedProtocol.ReadPolicy;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.config.TopicConfig;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.TopicPolicy;
@@ -20,16 +25,26 @@ public final class StateInTopics {
         return policy.given().isEmpty() && MIRROR_MAKERS.matcher(topic).matches();
     }
 
-    /** Throws if a client that asks for the beginning of a trimmed topic would take the rest for its whole state. */
-    static void requireNoneIn(String topic, String clientId) {
-        if (clientId.endsWith("-restore-consumer")
+    /**
+     * Fails if a client that asks for the beginning of a trimmed topic would take the rest for its whole state. Whoever has stated
+     * a {@code cleanup.policy} means it to be trimmed, as Streams does for the changelogs of a join.
+     */
+    static CompletableFuture<Void> requireNoneIn(Feed topic, Call<?> call) {
+        String clientId = call.head().clientId();
+        boolean restores = clientId.endsWith("-restore-consumer")
                 || clientId.endsWith("-global-consumer")
-                || (topic.startsWith("mm2-offsets.")
-                        && MIRROR_MAKERS.matcher(topic).matches())) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_EXPIRED,
-                    "Retention has removed records, so state that is restored from this topic would be incomplete. To go on with"
-                            + " what is left, and keep each key's last record from now on, give it cleanup.policy=compact.");
+                || (topic.name().startsWith("mm2-offsets.")
+                        && MIRROR_MAKERS.matcher(topic.name()).matches());
+        if (!restores) {
+            return CompletableFuture.completedFuture(null);
         }
+        return call.caller().client.call(new ReadPolicy(topic.id())).thenAccept(found -> {
+            if (found.policy().valueOf(TopicConfig.CLEANUP_POLICY_CONFIG).isEmpty()) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "Retention has removed records, so state that is restored from this topic would be incomplete. To go on with"
+                                + " what is left, give it a cleanup.policy: compact keeps each key's last record from now on.");
+            }
+        });
     }
 }

@@ -95,6 +95,11 @@ public final class ConsumerHeartbeat {
                 .thenCompose(subscription -> {
                     Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
                     return admit(profile, (stored, line) -> {
+                        if (stored.group.mustAwaitOtherProtocol(profile, true)) {
+                            return completedFuture(refusal(
+                                    Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                                    "The group waits for its static members with group.protocol=classic to stop, and their sessions to end."));
+                        }
                         if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
                             return completedFuture(
                                     refusal(
@@ -172,7 +177,7 @@ public final class ConsumerHeartbeat {
             member.lookup = null;
             reconciler.subscribe(member, profile, subscription);
         }
-        reconciler.revoke(member, mayStillOwn());
+        reconciler.revoke(member, request.memberEpoch(), mayStillOwn());
         if (reconciler.dueTo(member).isEmpty()) {
             return answer(stored, member);
         }

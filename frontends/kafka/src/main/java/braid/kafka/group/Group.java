@@ -3,6 +3,7 @@ package braid.kafka.group;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Objects;
 import braid.host.Loop;
 import braid.kafka.group.Generation.Beginning;
 import braid.kafka.group.Generation.Seat;
@@ -267,6 +268,9 @@ final class Group {
     /** Takes in a consumer. Unless it is new, its id must be a member's. */
     CompletableFuture<JoinGroupResponseData> join(
             Profile profile, String type, StampBarrier line, boolean isNew, long arrivedAt) {
+        if (isNew && type.equals(ConsumerProtocol.PROTOCOL_TYPE) && mustAwaitOtherProtocol(profile, false)) {
+            return completedFuture(Member.joinRefusal(profile.id(), Errors.COORDINATOR_LOAD_IN_PROGRESS));
+        }
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
@@ -314,6 +318,28 @@ final class Group {
             rebalance();
         }
         return answer;
+    }
+
+    /**
+     * Static members do not leave when they stop. So if only such are left of the other protocol, this drops those that have stepped away
+     * and the joiner's classic predecessor, and returns whether others remain, which may have stopped too.
+     */
+    boolean mustAwaitOtherProtocol(Profile joiner, boolean wantsLease) {
+        if (members.isEmpty()
+                || hasLeases() == wantsLease
+                || hasOtherMembersThanConsumers()
+                || members.values().stream().anyMatch(member -> member.profile.instance() == null)) {
+            return false;
+        }
+        List<Member> gone = members.values().stream()
+                .filter(member -> member.lease != null
+                        ? member.lease.epoch() == Lease.AWAY
+                        : Objects.equals(member.profile.instance(), joiner.instance()))
+                .toList();
+        if (!gone.isEmpty()) {
+            expel(gone);
+        }
+        return phase != Phase.EMPTY;
     }
 
     CompletableFuture<SyncGroupResponseData> sync(

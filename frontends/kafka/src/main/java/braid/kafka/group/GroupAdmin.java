@@ -120,8 +120,7 @@ public final class GroupAdmin {
         if (stored.workers().isEmpty()) {
             return completedFuture(listed(stored, CONSUMER, false, Group.Phase.EMPTY.kafkaName));
         }
-        return call.caller()
-                .client
+        return call.groupReader()
                 .call(new ReadKafkaGroup(stored.name()))
                 .thenApply(record -> Generation.decode(record.state()))
                 .thenApply(last -> listed(

@@ -55,6 +55,26 @@ public final class KafkaCoordinator {
         if (known != null && known.hasAdmitted(caller) && !known.hasFailed() && !known.isIdle()) {
             return CompletableFuture.completedFuture(known);
         }
+        return read(caller, key).thenApply(stored -> stored.admit(caller));
+    }
+
+    /** Returns a group that exists, whoever owns it. Nobody is admitted to it, so check the caller's right for each request. */
+    public CompletableFuture<StoredGroup> findAny(String name) {
+        return own.client
+                .groups()
+                .show(name)
+                .thenCompose(status -> read(own, new Key(status.group().owner(), name)))
+                .thenApply(stored -> {
+                    if (!stored.exists()) {
+                        stored.close();
+                        throw elsewhere();
+                    }
+                    return stored;
+                });
+    }
+
+    private CompletableFuture<StoredGroup> read(Caller caller, Key key) {
+        String name = key.name;
         return directory
                 .refresh()
                 .thenCompose(brokers -> directory.coordinates(name)
@@ -70,8 +90,7 @@ public final class KafkaCoordinator {
                             }
                             return new StoredGroup(
                                     context.loop(), context::newShare, caller, own, name, record, ticket);
-                        })))
-                .thenApply(stored -> stored.admit(caller));
+                        })));
     }
 
     /** A group that exists is guarded by its revision. */

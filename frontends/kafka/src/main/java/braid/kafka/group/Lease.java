@@ -40,8 +40,8 @@ record Lease(
         return new Lease(subscription, epoch, previousEpoch, oldestEpoch, assigned.without(some), some);
     }
 
-    Lease afterRevoking(int next) {
-        return new Lease(subscription, next, epoch, next, assigned, Assignment.NONE);
+    Lease afterRevoking(int known, int next) {
+        return new Lease(subscription, next, known, next, assigned, Assignment.NONE);
     }
 
     /** The previous epoch is the one that the member knows, should it miss this answer. */

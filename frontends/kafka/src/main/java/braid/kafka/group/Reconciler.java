@@ -122,20 +122,26 @@ final class Reconciler {
     }
 
     /** Takes note of what a member has given up, and has it give up what is no longer its target. */
-    void revoke(Member member, Predicate<Assignment.Item> mayStillOwn) {
-        Assignment asked = member.lease().revoking();
-        if (!asked.isEmpty()) {
-            if (asked.items().anyMatch(mayStillOwn)) {
-                return;
-            }
-            member.beforeRevoking = member.lease();
-            group.lease(member, member.lease().afterRevoking(group.nextGeneration()));
+    void revoke(Member member, int knownEpoch, Predicate<Assignment.Item> mayStillOwn) {
+        noteGivenUp(member, knownEpoch, mayStillOwn);
+        if (!member.lease().revoking().isEmpty()) {
+            return;
         }
         Assignment surplus =
                 isSettled(member) ? Assignment.NONE : member.lease().assigned().without(targetOf(member));
         if (!surplus.isEmpty()) {
             member.revokingSince = loop.nowMicros();
             group.lease(member, member.lease().revoke(surplus));
+            // A member that never heard of these has nothing to change, and would not list its partitions again.
+            noteGivenUp(member, knownEpoch, mayStillOwn);
+        }
+    }
+
+    private void noteGivenUp(Member member, int knownEpoch, Predicate<Assignment.Item> mayStillOwn) {
+        Assignment asked = member.lease().revoking();
+        if (!asked.isEmpty() && asked.items().noneMatch(mayStillOwn)) {
+            member.beforeRevoking = member.lease();
+            group.lease(member, member.lease().afterRevoking(knownEpoch, group.nextGeneration()));
         }
     }
 

@@ -2,6 +2,7 @@ package braid.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.stream.IntStream;
 import braid.kafka.Outages;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Caller;
@@ -90,6 +91,13 @@ record StartOffsets(
                                 feed, partition, () -> afterALoss(partition, start, lostAfter), Outages::refusal));
     }
 
+    /** A declaration gives an offset in each partition that one topic has. The topic may have gained others, or a loss have taken it. */
+    private boolean mayFollowADeclaration() {
+        int founding = feed.isPinned() ? feed.tables().get(0).ranges() : Topics.partitionsOf(feed);
+        return declared == KafkaStart.DECLARED
+                && (IntStream.range(0, founding).allMatch(committed::containsKey) || caller.hasHeardOfALoss());
+    }
+
     /** The group may have had an offset here that is lost. Offset 0 gets the error if a record since then is gone. */
     private CompletableFuture<Start> afterALoss(int partition, Start known, long lostAfter) {
         return (known.equals(Start.NONE) ? oldest(partition) : completedFuture(known))
@@ -129,7 +137,7 @@ record StartOffsets(
         if (!exists(partition) || declared == KafkaStart.CLIENT) {
             return completedFuture(Start.NONE);
         }
-        if (declared == KafkaStart.DECLARED
+        if (mayFollowADeclaration()
                 || readADroppedFeed
                 || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
             return completedFuture(Start.ZERO);

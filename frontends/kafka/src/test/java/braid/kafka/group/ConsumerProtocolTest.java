@@ -141,6 +141,17 @@ class ConsumerProtocolTest extends ClusterFixture {
     }
 
     @Test
+    void aStaticMemberThatWasClosedComesBackWithTheOtherProtocol() {
+        cluster.createTable("restarting", 2);
+        for (String protocol : List.of("classic", "consumer", "classic")) {
+            try (var consumer = member("restarters", "group.instance.id", "a", "group.protocol", protocol)) {
+                consumer.subscribe(List.of("restarting"));
+                pollUntil(() -> consumer.assignment().size() == 2, new ArrayList<>(), List.of(consumer));
+            }
+        }
+    }
+
+    @Test
     void aPatternFindsLaterTopicsFromTheirFirstRecords() throws Exception {
         cluster.createTable("found-1", 1);
         List<String> seen = new ArrayList<>();

@@ -75,6 +75,16 @@ final class DeclaredStartsTest extends KafkaGroupStory {
     }
 
     @Test
+    void inATopicThatWasNotDeclaredTheClientDecides() {
+        startWithARecordInEachPartition();
+        declare(TOPIC, Start.latest());
+
+        join(TOPIC, ADDED);
+
+        assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
+    @Test
     void topicWhoseDeclarationARestoreHasLostIsReadFromItsBeginningHoweverLate() {
         start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(60)), SMALL), 20, 2);
         addATopicAndRecords();
