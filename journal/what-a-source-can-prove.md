@@ -1,0 +1,35 @@
+# What a source can prove
+
+## The problem
+
+Independent tests showed that [the capture](postgres-capture.md) rested on three guesses: that a slot sends the same messages each time, that nothing is saved far beyond a checkpoint, and that a marker's number is above every commit sent before it. Each was false, and each lost changes in silence.
+
+## Positions
+
+| Option | Verdict |
+| --- | --- |
+| Count a transaction's messages | What 0.7.0 did. Two senders gave 501 and 0 rows of a newly published table. |
+| Publish under a `SHARE` lock | Fails on a busy table, and does not cover a table that the user publishes. |
+| Number a row by its record | Chosen. |
+
+The index is 2^48 less the record's distance from the commit, plus two for each earlier row of the same record. A row takes more than two bytes of log, so indexes rise, and `source.position` keeps its form. The tables of a `TRUNCATE` count as its rows.
+
+Stable numbers are not enough. A sender can give a row's insert and leave out its delete, if both precede the publication, and that row would be newer than the copy's sweep. So a newly published table's rows count only from the marker at which its copy begins. The copy's barrier is the next marker, whose number is above every transaction that had written by then. That takes no query for the log's position.
+
+From PostgreSQL 15 a transaction with no published row is not sent at all. So a checkpoint is saved only at a marker, or at a commit that gave a change.
+
+## Restores
+
+Saving a checkpoint before each transaction would prove as much, but costs a round trip for each. The commit's time in the writer's position costs eight bytes, and each mark then carries its own proof.
+
+## Memory
+
+One budget for everything would deadlock: a source holds its chunk until the marker comes, and needs room for the rows before that marker. So there are four, and a holder of one waits only for a later one. Whoever finds any room gets all that it asks for. A strict limit would let one lagging source's small chunk keep all others from a small heap.
+
+## The model test
+
+`SourceModelTest` plays seeded steps against three nodes and a real server, while three writers run. A trigger enters each write in a ledger that the source does not follow, and the oracle holds the feed to that ledger.
+
+Its hard part is the excuse for a missing change. Notices alone cannot be one, or a source that suspends everything would pass. Steps alone cannot either, or a silent gap would. So a gap runs from a step that can cause one to the table's next definition, and one table is never migrated.
+
+It has no forced recovery, erasure or mirror among its steps, and its standby is one that never answers. The seed fixes the steps but not their timing, so a failure may need several runs to show again.

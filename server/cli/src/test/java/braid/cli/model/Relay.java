@@ -1,0 +1,102 @@
+package braid.cli.model;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The network between the nodes and the database, which can be slow, and can break after a number of bytes. */
+final class Relay implements AutoCloseable {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final AtomicLong bytesLeft = new AtomicLong(NEVER);
+    private final int databasePort;
+
+    /** Holds up what the nodes send, such as the commit of a marker. */
+    volatile int delayMillis;
+
+    Relay(int databasePort) throws IOException {
+        this.databasePort = databasePort;
+        threads.execute(this::accept);
+    }
+
+    int port() {
+        return listener.getLocalPort();
+    }
+
+    /** Passes this many more bytes of the database's, and then ends every connection until it is mended. */
+    void breakAfter(long bytes) {
+        bytesLeft.set(bytes);
+    }
+
+    boolean isBroken() {
+        return bytesLeft.get() <= 0;
+    }
+
+    void mend() {
+        bytesLeft.set(NEVER);
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        threads.shutdownNow();
+    }
+
+    private void accept() {
+        while (!listener.isClosed()) {
+            try {
+                Socket node = listener.accept();
+                threads.execute(() -> link(node));
+            } catch (IOException closed) {
+                return;
+            }
+        }
+    }
+
+    private void link(Socket node) {
+        sockets.add(node);
+        try (node;
+                Socket database = new Socket(InetAddress.getLoopbackAddress(), databasePort)) {
+            threads.execute(() -> carry(database, node, true));
+            carry(node, database, false);
+        } catch (IOException down) {
+            // The node sees its connection end, as it would without a relay.
+        } finally {
+            sockets.remove(node);
+        }
+    }
+
+    private void carry(Socket from, Socket to, boolean counts) {
+        try (from;
+                to) {
+            to.setTcpNoDelay(true);
+            InputStream in = from.getInputStream();
+            byte[] bytes = new byte[16 << 10];
+            for (int count = in.read(bytes); count > 0 && !isBroken(); count = in.read(bytes)) {
+                if (!counts && delayMillis > 0) {
+                    Thread.sleep(delayMillis);
+                }
+                long allowed = counts ? bytesLeft.getAndAdd(-count) : count;
+                to.getOutputStream().write(bytes, 0, (int) Math.max(0, Math.min(count, allowed)));
+                if (allowed <= count && counts) {
+                    return;
+                }
+            }
+        } catch (IOException | InterruptedException ended) {
+            // Both ends are closed.
+        }
+    }
+}
