@@ -13,6 +13,7 @@ import braid.model.Owners;
 import braid.model.Table;
 import braid.protocol.NamedWriterProtocol;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
+import braid.protocol.NamedWriterProtocol.Gap;
 import braid.protocol.NamedWriterProtocol.ResumeWriter;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
@@ -126,6 +127,9 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int saved = 0;
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
+            for (Gap gap : found.gaps()) {
+                gap.requireOutside(table, partitions[line], position);
+            }
             if (!marksOf(marks, owners.shardOf(table, partitions[line])).haveSaved(table, partitions[line], position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;

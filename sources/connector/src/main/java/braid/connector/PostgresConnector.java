@@ -4,6 +4,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
 import braid.postgres.DatabaseUrl;
+import braid.postgres.History;
 import braid.postgres.Password;
 import braid.postgres.SourceCheck;
 import braid.postgres.SourceConfig;
@@ -51,6 +52,11 @@ public final class PostgresConnector implements Connector {
     @Override
     public CompletableFuture<Void> reach(SourceSpec spec) {
         return check(spec, Capture::heldWalBytes);
+    }
+
+    @Override
+    public CompletableFuture<Void> requireUnread(SourceSpec spec) {
+        return check(spec, History::requireUnread);
     }
 
     @Override
