@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 
 /** The database's tables and their writers. A trigger enters each write in a ledger, which the source does not follow. */
 final class Application {
@@ -107,8 +109,9 @@ final class Application {
                 .formatted(table, versions.incrementAndGet(), LARGE, from, from + count - 1);
     }
 
-    String updateAll(String table) {
-        return "update %s set v = %d;".formatted(table, versions.incrementAndGet());
+    String updateAll(String table, String... assignments) {
+        String more = Arrays.stream(assignments).map(assignment -> ", " + assignment).collect(Collectors.joining());
+        return "update %s set v = %d%s;".formatted(table, versions.incrementAndGet(), more);
     }
 
     /** Half of the writes go to a few rows that have large values. */

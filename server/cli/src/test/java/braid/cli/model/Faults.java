@@ -34,7 +34,7 @@ final class Faults {
 
     /** Breaks it somewhere within what the work makes the database send. */
     void breakConnection(Work work) throws Exception {
-        breakAndLeave(work);
+        breakAndLeave("", work);
         rig.relay.mend();
     }
 
@@ -129,8 +129,9 @@ final class Faults {
         rig.postgres.copyFiles();
         long copied = History.now();
         rig.postgres.start();
-        run.commit(run.application.updateAll(STEADY));
-        breakAndLeave(() -> rig.steer(Steering.RESUME));
+        String note = run.newName("undone");
+        run.commitSurely(run.application.updateAll(STEADY, "note = '" + note + "'"));
+        breakAndLeave(note, () -> rig.steer(Steering.RESUME));
         rig.postgres.crash();
         long lost = History.now();
         rig.postgres.restoreFiles();
@@ -170,8 +171,8 @@ final class Faults {
         rig.hearAll();
     }
 
-    private void breakAndLeave(Work work) throws Exception {
-        rig.relay.breakAfter(1 + random.nextInt(300_000));
+    private void breakAndLeave(String cue, Work work) throws Exception {
+        rig.relay.breakAfter(cue, 1 + random.nextInt(300_000));
         work.run();
         rig.await("the break", rig.relay::isBroken);
     }

@@ -1,5 +1,7 @@
 package braid.cli.model;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -21,6 +23,8 @@ final class Relay implements AutoCloseable {
     private final AtomicLong bytesLeft = new AtomicLong(NEVER);
     private final int databasePort;
 
+    private volatile String cue = "";
+
     /** Holds up what the nodes send, such as the commit of a marker. */
     volatile int delayMillis;
 
@@ -33,8 +37,9 @@ final class Relay implements AutoCloseable {
         return listener.getLocalPort();
     }
 
-    /** Passes this many more bytes of the database's, and then ends every connection until it is mended. */
-    void breakAfter(long bytes) {
+    /** Passes this many more bytes once the database has sent some text, and then ends every connection until it is mended. */
+    void breakAfter(String text, long bytes) {
+        cue = text;
         bytesLeft.set(bytes);
     }
 
@@ -89,9 +94,12 @@ final class Relay implements AutoCloseable {
                 if (!counts && delayMillis > 0) {
                     Thread.sleep(delayMillis);
                 }
-                long allowed = counts ? bytesLeft.getAndAdd(-count) : count;
+                if (!cue.isEmpty() && new String(bytes, 0, count, ISO_8859_1).contains(cue)) {
+                    cue = "";
+                }
+                long allowed = counts && cue.isEmpty() ? bytesLeft.getAndAdd(-count) : NEVER;
                 to.getOutputStream().write(bytes, 0, (int) Math.max(0, Math.min(count, allowed)));
-                if (allowed <= count && counts) {
+                if (allowed <= count) {
                     return;
                 }
             }

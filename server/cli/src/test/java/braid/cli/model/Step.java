@@ -21,7 +21,7 @@ enum Step {
     ADD_COLUMN_OF_A_NEW_TYPE(run -> {
         String name = run.newName("quota");
         String table = run.anyOf(Application.MIGRATED);
-        String update = run.application.updateAll(table).replace(";", ", " + name + " = 7;");
+        String update = run.application.updateAll(table, name + " = 7");
         run.migrate(table, NOTICE, "create domain %1$s as int; alter table T add %1$s %1$s;".formatted(name) + update);
     }),
     DROP_AND_ADD_COLUMN(run -> run.migrateAny(GAP, "alter table T drop note", "alter table T add note text")),
