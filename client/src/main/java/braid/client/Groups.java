@@ -23,7 +23,6 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
-import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Located;
@@ -242,7 +241,7 @@ public final class Groups {
             List<Cursor> checkpoints = status.streams().stream()
                     .map(stream -> requireNonNull(stream.cursor()))
                     .toList();
-            List<Cursor> skips = status.skips().stream().map(Skip::change).toList();
+            List<Cursor> skips = status.skippedChanges();
             if (status.group().kind() == Kind.WHOLE_FEED) {
                 ReadOptions options =
                         ReadOptions.feed(status.group().feeds().get(0)).from(Start.after(checkpoints));

@@ -8,6 +8,7 @@ import braid.protocol.Use;
 import braid.shard.ShardProtocol.Count;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -54,8 +55,14 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             long writtenBytesPerSecond)
             implements Message {}
 
-    /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */
-    record Led(int shard, long keptMillis, List<Kept> tables) {}
+    /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. Also the highest stamp trimmed for any reason. */
+    record Led(
+            int shard,
+            long keptMillis,
+            List<Kept> tables,
+            @Since(TRIMS_SINCE) long trimmedThrough) {
+        static final int TRIMS_SINCE = 9;
+    }
 
     record Kept(int table, long millis) {}
 

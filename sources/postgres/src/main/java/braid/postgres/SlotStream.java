@@ -23,7 +23,7 @@ final class SlotStream implements AutoCloseable {
     /** A row is held as bytes, as text, and as JSON in a buffer that doubles and in its copy. */
     private static final int COPIES_OF_A_ROW = 6;
 
-    private final PgOutput parser = new PgOutput();
+    private final PgOutput parser;
     private final PGReplicationStream stream;
     private final Checkpoint start;
     private final int serverPid;
@@ -34,6 +34,7 @@ final class SlotStream implements AutoCloseable {
     SlotStream(Database replication, Database queries, SourceConfig source, Checkpoint start, Budget messages)
             throws SQLException {
         this.start = start;
+        parser = new PgOutput(queries.text());
         this.memory = messages.newHold();
         History.requireSameServer(replication, start);
         History.requireSlot(queries, source, start);
@@ -41,6 +42,9 @@ final class SlotStream implements AutoCloseable {
         serverPid = replication.row("SELECT pg_backend_pid()", row -> row.getInt(1));
         // The server's timeout is how a connection that has gone silent is noticed, so it must be on.
         replication.execute("SET wal_sender_timeout = " + Database.PATIENCE.toMillis());
+        if (queries.text().isRaw()) {
+            replication.execute("SET client_encoding = SQL_ASCII"); // Which converts nothing.
+        }
         stream = connection
                 .getReplicationAPI()
                 .replicationStream()

@@ -7,6 +7,7 @@ import braid.kafka.KafkaErrors;
 import braid.kafka.connection.Call;
 import braid.kafka.connection.ReplyText;
 import braid.kafka.group.Member.Profile;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.KafkaChecks.StampBarrier;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -61,7 +63,8 @@ public final class ConsumerHeartbeat {
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> KafkaErrors.orElse(
                         call.request().memberEpoch() == JOINING ? heartbeat.join() : heartbeat.goOn(),
-                        heartbeat::refusalOfTopic));
+                        heartbeat::refusalOfTopic))
+                .exceptionally(heartbeat::refusalOfPattern);
     }
 
     private Optional<ConsumerGroupHeartbeatResponseData> refusalOfRequest() {
@@ -75,30 +78,39 @@ public final class ConsumerHeartbeat {
         if (assignor != null && !assignor.equals(Assignor.UNIFORM) && !assignor.equals(Assignor.RANGE)) {
             return Optional.of(refusal(Errors.UNSUPPORTED_ASSIGNOR, "Braid has the assignors uniform and range."));
         }
-        return Optional.ofNullable(request.subscribedTopicRegex())
-                .flatMap(Subscription::faultOf)
-                .map(why -> refusal(Errors.INVALID_REGULAR_EXPRESSION, why));
+        return Optional.empty();
+    }
+
+    private ConsumerGroupHeartbeatResponseData refusalOfPattern(Throwable failure) {
+        if (Futures.cause(failure) instanceof TopicPattern.Invalid why) {
+            return refusal(Errors.INVALID_REGULAR_EXPRESSION, String.valueOf(why.getMessage()));
+        }
+        throw new CompletionException(Futures.cause(failure));
     }
 
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> join() {
-        return Subscription.NONE.updatedBy(request).resolve(call.caller()).thenCompose(subscription -> {
-            Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
-            return admit(profile, (stored, line) -> {
-                if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
-                    return completedFuture(refusal(
-                            Errors.GROUP_ID_NOT_FOUND,
-                            "The group has members with group.protocol=classic. Stop them first; its offsets stay."));
-                }
-                Reconciler reconciler = stored.group.reconciler;
-                Errors error = reconciler.join(profile, subscription, line);
-                if (error != Errors.NONE) {
-                    return completedFuture(refusal(error, error.message()));
-                }
-                Member member = requireNonNull(stored.group.member(id));
-                reconciler.grant(member, JOINING, line);
-                return answer(stored, member);
-            });
-        });
+        return Subscription.NONE
+                .updatedBy(request)
+                .resolve(call.context(), call.caller())
+                .thenCompose(subscription -> {
+                    Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
+                    return admit(profile, (stored, line) -> {
+                        if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
+                            return completedFuture(
+                                    refusal(
+                                            Errors.GROUP_ID_NOT_FOUND,
+                                            "The group has members with group.protocol=classic. Stop them first; its offsets stay."));
+                        }
+                        Reconciler reconciler = stored.group.reconciler;
+                        Errors error = reconciler.join(profile, subscription, line);
+                        if (error != Errors.NONE) {
+                            return completedFuture(refusal(error, error.message()));
+                        }
+                        Member member = requireNonNull(stored.group.member(id));
+                        reconciler.grant(member, JOINING, line);
+                        return answer(stored, member);
+                    });
+                });
     }
 
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> goOn() {
@@ -115,7 +127,7 @@ public final class ConsumerHeartbeat {
                 return withMember((group, same) -> reconcile(group, same, latest));
             }
             return KafkaErrors.orElse(
-                    asked.resolve(call.caller())
+                    asked.resolve(call.context(), call.caller())
                             .thenCompose(found -> withMember((group, same) -> reconcile(group, same, found))),
                     this::refusalOfTopic);
         });
@@ -127,7 +139,7 @@ public final class ConsumerHeartbeat {
         long now = call.loop().nowMicros();
         if (member.lookup == null && (known.regex().isEmpty() || now - member.lookedUpAt >= PATTERN_LOOKUP_MICROS)) {
             member.lookedUpAt = now;
-            member.lookup = known.resolve(call.caller());
+            member.lookup = known.resolve(call.context(), call.caller());
         }
         CompletableFuture<Subscription> lookup = member.lookup;
         if (lookup == null || !lookup.isDone()) {
