@@ -37,7 +37,7 @@ final class Application {
     private static final String LEDGER = """
             create schema model;
             create table model.ledger (number bigserial, name text, id text, put bool, v int, logged bool default true,
-                xid int8 default pg_current_xact_id()::text::int8, at timestamptz default clock_timestamp());
+                xid int8 default pg_current_xact_id()::text::int8, lsn int8 default current_setting('model.lsn')::int8);
             create function model.enter() returns trigger language plpgsql as $$ begin
                 if tg_op = 'DELETE' then
                     execute 'insert into model.ledger (name, id, put, v) select $1, ($2).id, false, 0' using tg_argv[0], old;
@@ -72,7 +72,7 @@ final class Application {
                 + create(PARTS, "int", "partition by range (id)") + createPartition(0) + createPartition(1)
                 + "alter table whole replica identity full");
         for (String table : TABLES) {
-            postgres.execute(fill(table, 0, table.equals(STEADY) ? 8 * IDS : IDS));
+            postgres.execute("set model.lsn = 0;" + fill(table, 0, table.equals(STEADY) ? 8 * IDS : IDS));
         }
     }
 
@@ -152,7 +152,7 @@ final class Application {
     List<Entry> ledger() throws SQLException {
         List<Entry> entries = new ArrayList<>();
         forEachRow(
-                "select *, (extract(epoch from at) * 1e6)::int8 micros from model.ledger order by number",
+                "select * from model.ledger order by number",
                 row -> entries.add(new Entry(
                         History.PREFIX + row.getString("name"),
                         row.getString("id"),
@@ -160,7 +160,7 @@ final class Application {
                         row.getInt("v"),
                         row.getLong("xid"),
                         row.getBoolean("logged"),
-                        row.getLong("micros"),
+                        row.getLong("lsn"),
                         transactions.returnedAt(row.getLong("xid")))));
         return entries;
     }

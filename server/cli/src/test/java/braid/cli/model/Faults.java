@@ -175,6 +175,7 @@ final class Faults {
         rig.relay.breakAfter(cue, 1 + random.nextInt(300_000));
         work.run();
         rig.await("the break", rig.relay::isBroken);
+        Thread.sleep(Relay.SILENCE_MILLIS);
     }
 
     private void setStandby(String name) throws Exception {

@@ -32,10 +32,11 @@ record History(
      *
      * @param version differs between any two puts of a key
      * @param logged false if a statement on the whole table did it, so that no change of its own is due
+     * @param beganAtLsn where the log ended when its transaction began
      * @param returnedAt when its commit returned, or {@link #UNKNOWN}
      */
     record Entry(
-            String table, String id, boolean put, int version, long xid, boolean logged, long writtenAt, long returnedAt) {}
+            String table, String id, boolean put, int version, long xid, boolean logged, long beganAtLsn, long returnedAt) {}
 
     /** A step after which the source may announce and copy a table, or with an empty name all. */
     record Cause(String table, Effect effect, long from, long to) {

@@ -40,18 +40,17 @@ final class ModelRun {
         return random.ints(count, 0, chosen.size()).mapToObj(chosen::get).toList();
     }
 
-    /** With a release, the nodes go to it at some step. */
+    /** With a release, the nodes first go to that. */
     History play(List<Step> steps, Optional<Program> release) throws Exception {
         application.startWriters(seed);
         try {
             rig.onCause("", Effect.GAP, 0);
             rig.add();
             rig.hearAll();
-            int upgradeAt = random.nextInt(steps.size() / 4 + 1);
+            if (release.isPresent()) {
+                faults.upgradeTo(release.get());
+            }
             for (int i = 0; i < steps.size(); i++) {
-                if (i == upgradeAt && release.isPresent()) {
-                    faults.upgradeTo(release.get());
-                }
                 System.out.printf("Seed %d, step %d at %d: %s%n", seed, i, History.now(), steps.get(i));
                 steps.get(i).action.on(this);
                 Thread.sleep(random.nextInt(400));

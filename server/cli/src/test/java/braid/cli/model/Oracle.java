@@ -34,7 +34,7 @@ final class Oracle {
     /** For each key in Braid, the latest entry that its changes have shown. */
     private final Map<Key, Integer> reached = new HashMap<>();
 
-    /** What the reader holds: for each id, the entries of the keys that have a row. A new type can give an id a second key. */
+    /** What the reader holds: for each id, the versions under the keys that have a row. A new type can give an id a second key. */
     private final Map<Key, Map<String, Integer>> held = new HashMap<>();
 
     private final Deque<Integer> notYetDue;
@@ -73,6 +73,9 @@ final class Oracle {
         Key id = new Key(seen.table(), seen.id());
         Map<String, Integer> rows = held.computeIfAbsent(id, unused -> new HashMap<>());
         rows.remove(seen.key());
+        if (!seen.delete()) {
+            rows.put(seen.key(), seen.json().at("/after/v").asInt());
+        }
         boolean live = Set.of("c", "u", "d").contains(seen.op());
         if ((seen.delete() && !live) || wasUndone(seen) || !Application.isInLedger(seen.table())) {
             return;
@@ -91,9 +94,6 @@ final class Oracle {
             delivered.set(entry, live || delivered.get(entry));
         } else {
             violations.add((matches.isEmpty() ? "invented: " : "order: repeated, or older than the one before: ") + seen);
-        }
-        if (!seen.delete()) {
-            rows.put(seen.key(), entry);
         }
     }
 
@@ -135,9 +135,10 @@ final class Oracle {
     private boolean isHeld(int entry) {
         Key id = idOf(ledger.get(entry));
         Map<String, Integer> rows = held.getOrDefault(id, Map.of());
-        return rows.isEmpty()
-                ? entriesById.get(id).stream().anyMatch(i -> i >= entry && !ledger.get(i).put())
-                : rows.values().stream().anyMatch(i -> i >= entry);
+        return entriesById.get(id).stream()
+                .filter(i -> i >= entry)
+                .map(ledger::get)
+                .anyMatch(later -> later.put() ? rows.containsValue(later.version()) : rows.isEmpty());
     }
 
     private void onNotice(Seen notice) {

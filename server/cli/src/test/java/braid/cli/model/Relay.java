@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The network between the nodes and the database, which can be slow, and can break after a number of bytes. */
 final class Relay implements AutoCloseable {
+    /** A connection is silent before it ends, so that the node deals with all that it has got. */
+    static final int SILENCE_MILLIS = 700;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -44,7 +47,7 @@ final class Relay implements AutoCloseable {
     }
 
     boolean isBroken() {
-        return bytesLeft.get() <= 0;
+        return bytesLeft.get() < 0;
     }
 
     void mend() {
@@ -90,21 +93,25 @@ final class Relay implements AutoCloseable {
             to.setTcpNoDelay(true);
             InputStream in = from.getInputStream();
             byte[] bytes = new byte[16 << 10];
-            for (int count = in.read(bytes); count > 0 && !isBroken(); count = in.read(bytes)) {
-                if (!counts && delayMillis > 0) {
-                    Thread.sleep(delayMillis);
-                }
-                if (!cue.isEmpty() && new String(bytes, 0, count, ISO_8859_1).contains(cue)) {
-                    cue = "";
-                }
-                long allowed = counts && cue.isEmpty() ? bytesLeft.getAndAdd(-count) : NEVER;
-                to.getOutputStream().write(bytes, 0, (int) Math.max(0, Math.min(count, allowed)));
-                if (allowed <= count) {
+            for (int count = in.read(bytes); count > 0; count = in.read(bytes)) {
+                Thread.sleep(counts ? 0 : delayMillis);
+                int allowed = counts ? allowedOf(bytes, count) : count;
+                to.getOutputStream().write(bytes, 0, allowed);
+                if (allowed < count) {
+                    Thread.sleep(SILENCE_MILLIS);
                     return;
                 }
             }
         } catch (IOException | InterruptedException ended) {
             // Both ends are closed.
         }
+    }
+
+    private int allowedOf(byte[] bytes, int count) {
+        if (!cue.isEmpty() && !new String(bytes, 0, count, ISO_8859_1).contains(cue)) {
+            return count;
+        }
+        cue = "";
+        return (int) Math.max(0, Math.min(count, bytesLeft.getAndAdd(-count)));
     }
 }
