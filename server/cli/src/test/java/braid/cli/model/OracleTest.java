@@ -62,10 +62,12 @@ final class OracleTest {
 
     @Test
     void twoChangesOfAKeyInTheWrongOrder() {
-        List<Seen> updates = sound.feed().stream().filter(change(STEADY, "u")).toList();
-        String key = updates.get(updates.size() / 2).key();
-        int later = last(change(STEADY, "u").and(seen -> seen.key().equals(key)));
-        int earlier = last(seen -> seen.table().equals(STEADY) && seen.key().equals(key) && seen.json().at("/after/v").asInt() < sound.feed().get(later).json().at("/after/v").asInt() && !seen.delete());
+        int later = last(change(STEADY, "u"));
+        Seen update = sound.feed().get(later);
+        int earlier = IntStream.range(0, later)
+                .filter(i -> sound.feed().get(i).table().equals(STEADY) && sound.feed().get(i).key().equals(update.key()))
+                .max()
+                .orElseThrow();
 
         assertCaught("order", feed -> Collections.swap(feed, earlier, later));
     }
