@@ -81,6 +81,14 @@ public final class CheckedPages {
         return loaded.slice((int) (at - loadedAt), length);
     }
 
+    /** Gives up its buffer if that has grown beyond a size. */
+    void shrinkTo(int mostBytes) {
+        if (buffer.length > mostBytes) {
+            buffer = Bytes.EMPTY.array();
+            loaded = Bytes.EMPTY;
+        }
+    }
+
     int heldBytes() {
         return buffer.length;
     }

@@ -31,7 +31,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -55,7 +54,7 @@ public final class FrontendContext {
     private final Confirmations confirmations;
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
-    private volatile Set<Integer> compacted = Set.of();
+    private volatile Map<Integer, Keeping> kept = Map.of();
     private volatile Map<Integer, KafkaFormat> formats = Map.of();
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
@@ -203,9 +202,24 @@ public final class FrontendContext {
         return formats.getOrDefault(feed.id(), feed.kafkaFormat());
     }
 
-    /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
+    /** Returns whether a feed's Kafka topic has compacted records, as far as the node has heard. */
     public boolean isCompacted(Feed feed) {
-        return compacted.contains(feed.id());
+        return keepingOf(feed).compaction() != null;
+    }
+
+    /** Returns whether the topic compacts its new records too, which must then have keys. */
+    public boolean isCompacting(Feed feed) {
+        return keepingOf(feed).needsKeys();
+    }
+
+    /** Returns whether the catalog must hear of a record without a key before that is saved in a table. */
+    public boolean isNotedAsAllKeyed(Feed table) {
+        return keepingOf(table).keyFacts().allKeyedIn() != 0;
+    }
+
+    private Keeping keepingOf(Feed feed) {
+        Keeping known = kept.get(feed.id());
+        return known == null ? Keeping.none(feed.id()) : known;
     }
 
     /** Returns the offset below which a Kafka partition's records are deleted, as far as the node has heard. */
@@ -305,7 +319,7 @@ public final class FrontendContext {
 
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
-        compacted = Keeping.followCompacted(catalog);
+        kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
