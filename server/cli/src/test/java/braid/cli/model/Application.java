@@ -10,13 +10,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.Arrays;
 import java.util.stream.Collectors;
 
 /** The database's tables and their writers. A trigger enters each write in a ledger, which the source does not follow. */
@@ -110,7 +110,8 @@ final class Application {
     }
 
     String updateAll(String table, String... assignments) {
-        String more = Arrays.stream(assignments).map(assignment -> ", " + assignment).collect(Collectors.joining());
+        String more =
+                Arrays.stream(assignments).map(assignment -> ", " + assignment).collect(Collectors.joining());
         return "update %s set v = %d%s;".formatted(table, versions.incrementAndGet(), more);
     }
 

@@ -110,7 +110,10 @@ final class Faults {
         try (Transactions.Client job = run.application.transactions.new Client()) {
             boolean open = job.begin(run.application.fill(table, 0, IDS / 2));
             rig.onCause(table, Effect.GAP, began);
-            rig.await("the new table", () -> rig.status().progress().tables().stream().anyMatch(found -> found.name().endsWith(table)));
+            rig.await(
+                    "the new table",
+                    () -> rig.status().progress().tables().stream()
+                            .anyMatch(found -> found.name().endsWith(table)));
             run.commit(run.application.fill(table, IDS, 1));
             rig.hearAll();
             rig.hearAll();
@@ -147,10 +150,16 @@ final class Faults {
         run.endOpenTransactions();
         long heard = rig.hearAll();
         whilePaused(() -> {
-            rig.await("an idle slot", () -> rig.postgres.query("select 1 from pg_replication_slots where active").isEmpty());
+            rig.await(
+                    "an idle slot",
+                    () -> rig.postgres
+                            .query("select 1 from pg_replication_slots where active")
+                            .isEmpty());
             rig.postgres.query("select pg_drop_replication_slot('braid_shop')");
         });
-        assertThat(rig.hearsOrNeedsRepair(History.now())).as("goes on without its slot").isFalse();
+        assertThat(rig.hearsOrNeedsRepair(History.now()))
+                .as("goes on without its slot")
+                .isFalse();
         repair(heard);
     }
 

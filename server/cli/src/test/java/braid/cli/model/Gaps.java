@@ -19,9 +19,11 @@ final class Gaps {
 
     Gaps(String table, History history) {
         Map<Long, Long> defines = history.feed().stream()
-                .filter(seen -> seen.table().equals(History.NOTICES) && seen.op().equals("define"))
+                .filter(seen ->
+                        seen.table().equals(History.NOTICES) && seen.op().equals("define"))
                 .filter(seen -> tableOf(seen).equals(table))
-                .collect(Collectors.toMap(Seen::committedAt, seen -> seen.json().at("/source/lsn").asLong(), Math::max));
+                .collect(Collectors.toMap(
+                        Seen::committedAt, seen -> seen.json().at("/source/lsn").asLong(), Math::max));
         List<Cause> causes = history.causes().stream()
                 .filter(cause -> cause.concerns(table))
                 .sorted(Comparator.comparingLong(Cause::from))

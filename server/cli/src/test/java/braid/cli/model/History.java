@@ -36,7 +36,14 @@ record History(
      * @param returnedAt when its commit returned, or {@link #UNKNOWN}
      */
     record Entry(
-            String table, String id, boolean put, int version, long xid, boolean logged, long beganAtLsn, long returnedAt) {}
+            String table,
+            String id,
+            boolean put,
+            int version,
+            long xid,
+            boolean logged,
+            long beganAtLsn,
+            long returnedAt) {}
 
     /** A step after which the source may announce and copy a table, or with an empty name all. */
     record Cause(String table, Effect effect, long from, long to) {

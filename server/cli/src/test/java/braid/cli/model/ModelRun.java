@@ -98,7 +98,8 @@ final class ModelRun {
     }
 
     String someWrites() {
-        return application.write(anyOf(Application.TABLES), random) + application.write(anyOf(Application.TABLES), random);
+        return application.write(anyOf(Application.TABLES), random)
+                + application.write(anyOf(Application.TABLES), random);
     }
 
     /** Tries a few times, since the writers get in the way. */
@@ -132,7 +133,8 @@ final class ModelRun {
             try (Transactions.Client client = left.client) {
                 if (left.prepared) {
                     // After a crash of the database, the first try only finds the connection gone.
-                    assertThat(client.commitPrepared() || client.commitPrepared()).isTrue();
+                    assertThat(client.commitPrepared() || client.commitPrepared())
+                            .isTrue();
                 } else {
                     client.commit();
                 }

@@ -45,7 +45,9 @@ final class Oracle {
         this.history = history;
         ledger = history.ledger();
         for (int i = 0; i < ledger.size(); i++) {
-            entriesById.computeIfAbsent(idOf(ledger.get(i)), id -> new ArrayList<>()).add(i);
+            entriesById
+                    .computeIfAbsent(idOf(ledger.get(i)), id -> new ArrayList<>())
+                    .add(i);
         }
         notYetDue = new ArrayDeque<>(IntStream.range(0, ledger.size())
                 .boxed()
@@ -93,14 +95,18 @@ final class Oracle {
             reached.put(key, entry);
             delivered.set(entry, live || delivered.get(entry));
         } else {
-            violations.add((matches.isEmpty() ? "invented: " : "order: repeated, or older than the one before: ") + seen);
+            violations.add(
+                    (matches.isEmpty() ? "invented: " : "order: repeated, or older than the one before: ") + seen);
         }
     }
 
     private static boolean matches(Entry entry, Seen seen, boolean live) {
         return entry.put() != seen.delete()
-                && (seen.delete() || entry.version() == seen.json().at("/after/v").asInt())
-                && (!live || (entry.logged() && entry.xid() == seen.json().at("/source/txId").asLong()));
+                && (seen.delete()
+                        || entry.version() == seen.json().at("/after/v").asInt())
+                && (!live
+                        || (entry.logged()
+                                && entry.xid() == seen.json().at("/source/txId").asLong()));
     }
 
     private boolean wasUndone(Seen seen) {
@@ -115,7 +121,8 @@ final class Oracle {
         long through = History.throughOf(progress);
         while (!notYetDue.isEmpty() && ledger.get(notYetDue.element()).returnedAt() <= through) {
             int entry = notYetDue.remove();
-            due.computeIfAbsent(ledger.get(entry).table(), table -> new HashSet<>()).add(entry);
+            due.computeIfAbsent(ledger.get(entry).table(), table -> new HashSet<>())
+                    .add(entry);
         }
         Set<String> except = new HashSet<>();
         progress.get("except").forEach(table -> except.add(table.asText()));
@@ -177,7 +184,8 @@ final class Oracle {
         for (Seen seen : latest.values()) {
             JsonNode row = seen.delete() ? null : missing.remove(seen.id());
             if (!seen.delete() && (row == null || !isSame(row, seen.json()))) {
-                violations.add("unequal from %s: %s is %s, not %s".formatted(start, seen, seen.json().get("after"), row));
+                violations.add("unequal from %s: %s is %s, not %s"
+                        .formatted(start, seen, seen.json().get("after"), row));
             }
         }
         missing.keySet().forEach(id -> violations.add("unequal from %s: %s lacks %s".formatted(start, table, id)));

@@ -30,7 +30,12 @@ final class OracleTest {
     static void play(@TempDir Path folder) throws Exception {
         try (Rig rig = new Rig()) {
             rig.start(folder, Program.current());
-            List<Step> steps = List.of(Step.BACKFILL, Step.BREAK_CONNECTION, Step.LEAVE_PUBLICATION, Step.WIDEN_KEY, Step.BREAK_CONNECTION);
+            List<Step> steps = List.of(
+                    Step.BACKFILL,
+                    Step.BREAK_CONNECTION,
+                    Step.LEAVE_PUBLICATION,
+                    Step.WIDEN_KEY,
+                    Step.BREAK_CONNECTION);
             sound = new ModelRun(rig, 1).play(steps, Optional.empty());
         }
     }
@@ -47,7 +52,9 @@ final class OracleTest {
 
     @Test
     void aChangeThatIsLostAfterItsTablesGapHasClosed() {
-        assertCaught("lost", feed -> feed.removeIf(seen -> seen.table().equals(PLAIN) && seen.committedAt() > sound.restedAt()));
+        assertCaught(
+                "lost",
+                feed -> feed.removeIf(seen -> seen.table().equals(PLAIN) && seen.committedAt() > sound.restedAt()));
     }
 
     @Test
@@ -65,7 +72,8 @@ final class OracleTest {
         int later = last(change(STEADY, "u"));
         Seen update = sound.feed().get(later);
         int earlier = IntStream.range(0, later)
-                .filter(i -> sound.feed().get(i).table().equals(STEADY) && sound.feed().get(i).key().equals(update.key()))
+                .filter(i -> sound.feed().get(i).table().equals(STEADY)
+                        && sound.feed().get(i).key().equals(update.key()))
                 .max()
                 .orElseThrow();
 
@@ -74,7 +82,12 @@ final class OracleTest {
 
     @Test
     void aCopiedRowThatIsOlderThanALiveChange() {
-        assertCaught("order", feed -> feed.addAll(sound.feed().stream().filter(change(STEADY, "r")).limit(100).toList()));
+        assertCaught(
+                "order",
+                feed -> feed.addAll(sound.feed().stream()
+                        .filter(change(STEADY, "r"))
+                        .limit(100)
+                        .toList()));
     }
 
     @Test
@@ -85,7 +98,9 @@ final class OracleTest {
 
     @Test
     void aProgressRecordThatComesTooEarly() {
-        assertCaught("progress", feed -> feed.add(0, feed.remove(last(seen -> seen.table().equals(History.PROGRESS)))));
+        assertCaught(
+                "progress",
+                feed -> feed.add(0, feed.remove(last(seen -> seen.table().equals(History.PROGRESS)))));
     }
 
     @Test
@@ -96,7 +111,10 @@ final class OracleTest {
 
     @Test
     void aWrongValueAtTheEnd() {
-        int at = last(change(STEADY, "r").or(change(STEADY, "c")).or(change(STEADY, "u")).and(seen -> sound.database().get(STEADY).containsKey(seen.id())));
+        int at = last(change(STEADY, "r")
+                .or(change(STEADY, "c"))
+                .or(change(STEADY, "u"))
+                .and(seen -> sound.database().get(STEADY).containsKey(seen.id())));
         assertCaught("unequal from earliest", feed -> feed.set(at, edited(feed.get(at), "/after", "note", 1)));
     }
 
@@ -105,7 +123,8 @@ final class OracleTest {
         Map<String, List<Seen>> snapshots = new HashMap<>(sound.snapshots());
         snapshots.put(STEADY, snapshots.get(STEADY).stream().skip(1).toList());
 
-        assertThat(Oracle.violationsIn(new History(sound.ledger(), sound.causes(), sound.feed(), sound.database(), snapshots, sound.restedAt())))
+        assertThat(Oracle.violationsIn(new History(
+                        sound.ledger(), sound.causes(), sound.feed(), sound.database(), snapshots, sound.restedAt())))
                 .anyMatch(line -> line.startsWith("unequal from snapshot:"));
     }
 
@@ -113,7 +132,8 @@ final class OracleTest {
         List<Seen> feed = new ArrayList<>(sound.feed());
         error.accept(feed);
 
-        assertThat(Oracle.violationsIn(new History(sound.ledger(), sound.causes(), feed, sound.database(), sound.snapshots(), sound.restedAt())))
+        assertThat(Oracle.violationsIn(new History(
+                        sound.ledger(), sound.causes(), feed, sound.database(), sound.snapshots(), sound.restedAt())))
                 .anyMatch(line -> line.startsWith(promise + ":"));
     }
 
@@ -122,7 +142,10 @@ final class OracleTest {
     }
 
     private static int last(Predicate<Seen> which) {
-        return IntStream.range(0, sound.feed().size()).filter(i -> which.test(sound.feed().get(i))).max().orElseThrow();
+        return IntStream.range(0, sound.feed().size())
+                .filter(i -> which.test(sound.feed().get(i)))
+                .max()
+                .orElseThrow();
     }
 
     private static Seen edited(Seen seen, String part, String field, long value) {

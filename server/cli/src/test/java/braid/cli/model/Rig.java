@@ -69,7 +69,10 @@ final class Rig implements AutoCloseable {
         password = Files.writeString(folder.resolve("password"), "secret");
         ClusterPlan plan = ClusterPlan.of(NODES).withJavaOptions(List.of("-Xms128m", "-Xmx512m"));
         cluster = LocalCluster.up(folder.resolve("cluster"), plan.withPrograms(node -> program));
-        braid = BraidClient.builder().servers(cluster.servers()).timeout(PATIENCE).build();
+        braid = BraidClient.builder()
+                .servers(cluster.servers())
+                .timeout(PATIENCE)
+                .build();
     }
 
     Sources sources() {
@@ -78,7 +81,8 @@ final class Rig implements AutoCloseable {
 
     void add() {
         String url = "postgresql://app@127.0.0.1:" + relay.port() + "/postgres";
-        braid.await(sources().add(new SourceSpec(SOURCE, url, password.toString(), "", List.of("public.*"), List.of(), SOURCE, 64)));
+        braid.await(sources()
+                .add(new SourceSpec(SOURCE, url, password.toString(), "", List.of("public.*"), List.of(), SOURCE, 64)));
     }
 
     SourceStatus status() {
@@ -97,7 +101,9 @@ final class Rig implements AutoCloseable {
     /** Waits until the source has saved every commit so far, and returns the time up to which that holds. */
     long hearAll() throws Exception {
         long now = History.now();
-        assertThat(hearsOrNeedsRepair(now)).as("a repair without a cause: %s", status()).isTrue();
+        assertThat(hearsOrNeedsRepair(now))
+                .as("a repair without a cause: %s", status())
+                .isTrue();
         return now;
     }
 
@@ -127,12 +133,16 @@ final class Rig implements AutoCloseable {
     /** Waits until a record that vouches for all so far has been written, and nothing is left to reread. */
     void awaitProgressRecord() throws Exception {
         long now = hearAll();
-        await("a progress record", () -> read(History.PROGRESS, Start.snapshot()).stream()
-                .anyMatch(seen -> History.throughOf(seen.json()) >= now && seen.json().get("except").isEmpty()));
+        await(
+                "a progress record",
+                () -> read(History.PROGRESS, Start.snapshot()).stream()
+                        .anyMatch(seen -> History.throughOf(seen.json()) >= now
+                                && seen.json().get("except").isEmpty()));
     }
 
     History history(long restedAt) throws IOException, SQLException {
-        List<String> tables = braid.await(braid.admin().list()).stream().map(Feed::name).toList();
+        List<String> tables =
+                braid.await(braid.admin().list()).stream().map(Feed::name).toList();
         Map<String, List<Seen>> snapshots = new HashMap<>();
         for (String table : tables) {
             if (table.startsWith(History.PREFIX)) {
@@ -140,7 +150,8 @@ final class Rig implements AutoCloseable {
             }
         }
         braid.await(braid.admin().createFeed("all", tables, 1));
-        return new History(application.ledger(), causes, read("all", Start.earliest()), application.rows(), snapshots, restedAt);
+        return new History(
+                application.ledger(), causes, read("all", Start.earliest()), application.rows(), snapshots, restedAt);
     }
 
     void await(String what, Callable<Boolean> condition) throws Exception {
@@ -171,7 +182,8 @@ final class Rig implements AutoCloseable {
             while (!reader.isFinished()) {
                 Batch batch = reader.poll(Duration.ofMillis(100));
                 for (Change change : batch == null ? List.<Change>of() : batch.changes()) {
-                    String json = change.isDelete() ? change.headers().get(0).value().text() : change.valueText();
+                    String json =
+                            change.isDelete() ? change.headers().get(0).value().text() : change.valueText();
                     String id = JSON.readTree(change.keyText()).path("id").asText();
                     changes.add(new Seen(change.table(), change.keyText(), id, change.isDelete(), JSON.readTree(json)));
                 }

@@ -38,7 +38,9 @@ final class SourceModelTest {
             History history = new ModelRun(rig, seed).play(steps, earlier.map(unused -> tested));
 
             history.causes().forEach(System.out::println);
-            assertThat(summaryOf(Oracle.violationsIn(history))).as("seed %d", seed).isEmpty();
+            assertThat(summaryOf(Oracle.violationsIn(history)))
+                    .as("seed %d", seed)
+                    .isEmpty();
         }
     }
 

@@ -45,7 +45,8 @@ final class Transactions {
         private long xid;
 
         boolean begin(String statements) {
-            List<String> number = execute("begin; select pg_current_xact_id(), set_config('model.lsn', (pg_current_wal_insert_lsn() - '0/0')::text, true)");
+            List<String> number = execute(
+                    "begin; select pg_current_xact_id(), set_config('model.lsn', (pg_current_wal_insert_lsn() - '0/0')::text, true)");
             if (number == null) {
                 return false;
             }
