@@ -167,12 +167,15 @@ final class Rig implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (Postgres database = postgres;
-                Relay network = relay;
-                LocalCluster nodes = cluster) {
-            if (braid != null) {
-                braid.abort();
-            }
+        if (braid != null) {
+            braid.abort();
+            cluster.close();
+        }
+        if (relay != null) {
+            relay.close();
+        }
+        if (postgres != null) {
+            postgres.close();
         }
     }
 

@@ -116,8 +116,12 @@ final class Transactions {
 
         @Override
         public void close() {
-            try (Connection closing = connection) {
-                connection = null;
+            Connection closing = connection;
+            connection = null;
+            try {
+                if (closing != null) {
+                    closing.close();
+                }
             } catch (SQLException gone) {
                 // The server has ended it already.
             }
