@@ -132,8 +132,8 @@ final class ModelRun {
         for (Open left : open) {
             try (Transactions.Client client = left.client) {
                 if (left.prepared) {
-                    // After a crash of the database, the first try only finds the connection gone.
-                    assertThat(client.commitPrepared() || client.commitPrepared())
+                    client.close(); // The database may have crashed since.
+                    assertThat(client.commitPrepared())
                             .isTrue();
                 } else {
                     client.commit();

@@ -53,7 +53,7 @@ enum Step {
         int number = run.application.partitions;
         if (run.migrate(
                 PARTS, GAP, Application.createPartition(number) + run.application.fill(PARTS, number * IDS, 50))) {
-            run.application.partitions++;
+            run.application.partitions = number + 1;
         }
     }),
     DETACH_PARTITION(run -> run.migrate(
