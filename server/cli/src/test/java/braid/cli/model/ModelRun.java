@@ -133,8 +133,7 @@ final class ModelRun {
             try (Transactions.Client client = left.client) {
                 if (left.prepared) {
                     client.close(); // The database may have crashed since.
-                    assertThat(client.commitPrepared())
-                            .isTrue();
+                    assertThat(client.commitPrepared()).isTrue();
                 } else {
                     client.commit();
                 }
