@@ -132,7 +132,6 @@ final class ModelRun {
         for (Open left : open) {
             try (Transactions.Client client = left.client) {
                 if (left.prepared) {
-                    client.close(); // The database may have crashed since.
                     assertThat(client.commitPrepared()).isTrue();
                 } else {
                     client.commit();

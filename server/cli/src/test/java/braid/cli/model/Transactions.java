@@ -68,6 +68,7 @@ final class Transactions {
         }
 
         boolean commitPrepared() {
+            close(); // The database may have crashed since.
             return end("commit prepared '" + xid + "'");
         }
 
