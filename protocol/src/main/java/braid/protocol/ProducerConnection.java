@@ -1,9 +1,9 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
+import braid.wire.Since;
 import java.util.Arrays;
 
 /**
@@ -12,7 +12,8 @@ import java.util.Arrays;
  * @param id a random number
  * @param exclusiveName unless 0, a hash that the producer shares with those that it replaces, and that replace it
  */
-public record ProducerConnection(long id, Client client, Answered answered, @Since(9) long exclusiveName) {
+public record ProducerConnection(
+        long id, Client client, Answered answered, @Since(9) long exclusiveName) {
     /** The software that the client has named. */
     public enum Client {
         /** Keeps a batch whole, and goes on at another node while batches are unanswered. */

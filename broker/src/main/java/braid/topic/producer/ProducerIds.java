@@ -2,6 +2,7 @@ package braid.topic.producer;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -10,12 +11,11 @@ import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.UpdateRegisters;
+import braid.shard.loss.LossJudge;
 import braid.wire.Records;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import braid.catalog.Catalog;
-import braid.shard.loss.LossJudge;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,20 +47,24 @@ final class ProducerIds {
 
     /** Returns an id that {@link #isLater} than all that this has returned. */
     static CompletableFuture<Long> nextInTurn(NodeContext context) {
-        return context.leaders().call(new ReadRegisters(COUNTING_SHARD, LAST_TURN)).thenCompose(read -> {
-            Optional<Register> last = read.registers().stream().findAny();
-            long turn = 1
-                    + last.map(stored -> Records.decode(Turn.class, requireNonNull(stored.value())).number)
-                            .orElse(0L);
-            Put put = new Put(
-                    LAST_TURN, last.map(Register::stamp).orElse(Put.ABSENT), Records.encode(Turn.class, new Turn(turn)));
-            return context.leaders()
-                    .call(new UpdateRegisters(COUNTING_SHARD, List.of(put)))
-                    .thenApply(stored -> inHistory(turn, context.catalog()))
-                    .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
-                            ? nextInTurn(context)
-                            : CompletableFuture.failedFuture(failure));
-        });
+        return context.leaders()
+                .call(new ReadRegisters(COUNTING_SHARD, LAST_TURN))
+                .thenCompose(read -> {
+                    Optional<Register> last = read.registers().stream().findAny();
+                    long turn = 1
+                            + last.map(stored -> Records.decode(Turn.class, requireNonNull(stored.value())).number)
+                                    .orElse(0L);
+                    Put put = new Put(
+                            LAST_TURN,
+                            last.map(Register::stamp).orElse(Put.ABSENT),
+                            Records.encode(Turn.class, new Turn(turn)));
+                    return context.leaders()
+                            .call(new UpdateRegisters(COUNTING_SHARD, List.of(put)))
+                            .thenApply(stored -> inHistory(turn, context.catalog()))
+                            .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
+                                    ? nextInTurn(context)
+                                    : CompletableFuture.failedFuture(failure));
+                });
     }
 
     /** Compares two ids that have turns. */

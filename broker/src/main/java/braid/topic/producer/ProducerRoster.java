@@ -1,6 +1,5 @@
 package braid.topic.producer;
 
-import java.util.concurrent.CompletableFuture;
 import braid.catalog.Catalog;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
@@ -10,6 +9,7 @@ import braid.wire.Message;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -42,7 +42,8 @@ public final class ProducerRoster {
     public CompletableFuture<Long> begin(boolean hasTurn) {
         return hasTurn
                 ? ProducerIds.nextInTurn(context).thenApply(this::announce)
-                : CompletableFuture.completedFuture(announce(ProducerIds.next(context.loop().random(), context.catalog())));
+                : CompletableFuture.completedFuture(
+                        announce(ProducerIds.next(context.loop().random(), context.catalog())));
     }
 
     private long announce(long id) {

@@ -2,7 +2,6 @@ package braid.topic.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.model.BraidException;
@@ -17,6 +16,7 @@ import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import braid.wire.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -114,7 +114,16 @@ public final class ProducerSequences {
             this(producer, epoch, next, recent, usedAt, fences, traces, doubt, 0);
         }
 
-        Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, RecordFingerprints traces, Doubt doubt, int first) {
+        Mark(
+                long producer,
+                int epoch,
+                int next,
+                long[] recent,
+                long usedAt,
+                int fences,
+                RecordFingerprints traces,
+                Doubt doubt,
+                int first) {
             this(
                     producer,
                     epoch,
@@ -167,7 +176,8 @@ public final class ProducerSequences {
                     storedDoubt,
                     storedUnanswered == null ? null : storedUnanswered.earlierBy(uptime),
                     skipped,
-                    precedesLoss || isBeforeLoss, first);
+                    precedesLoss || isBeforeLoss,
+                    first);
         }
 
         ReusedSequences unanswered(long now) {
@@ -388,7 +398,16 @@ public final class ProducerSequences {
             if (!gaps.persists(key, batch, now)) {
                 throw outOfTurn(batch);
             }
-            return new Mark(batch.producer(), batch.epoch(), batch.sequence(), NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE, batch.sequence());
+            return new Mark(
+                    batch.producer(),
+                    batch.epoch(),
+                    batch.sequence(),
+                    NONE,
+                    now,
+                    0,
+                    RecordFingerprints.NONE,
+                    Doubt.NONE,
+                    batch.sequence());
         }
         int next = goesOn ? batch.sequence() : 0;
         return new Mark(batch.producer(), batch.epoch(), next, NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE);
@@ -398,7 +417,9 @@ public final class ProducerSequences {
     private boolean mayFollowADroppedTable(ProducerBatch batch) {
         Catalog catalog = context.catalog();
         return shard.registers().version() >= FIRST_SINCE
-                && OffsetBases.of(catalog, Splitter.feedOf(batch, catalog), batch.stream()).first() > 0;
+                && OffsetBases.of(catalog, Splitter.feedOf(batch, catalog), batch.stream())
+                                .first()
+                        > 0;
     }
 
     /** A mark under the producers' name, which has no batches, says which of them is the latest to have come to the partition. */
@@ -407,7 +428,8 @@ public final class ProducerSequences {
         Mark latest = find(key);
         if (latest != null && ProducerIds.isLater(latest.producer, batch.producer(), context.catalog())) {
             throw new BraidException(
-                    ErrorCode.FENCED, "A later producer with the same exclusive client.id has taken this partition over.");
+                    ErrorCode.FENCED,
+                    "A later producer with the same exclusive client.id has taken this partition over.");
         }
         if (latest == null || latest.producer != batch.producer() || now - latest.usedAt > SWEEP_MICROS) {
             put(key, new Mark(batch.producer(), 0, 0, NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE));

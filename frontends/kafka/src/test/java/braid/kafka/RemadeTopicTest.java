@@ -2,21 +2,21 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +34,9 @@ class RemadeTopicTest extends ClusterFixture {
 
         try (var consumer = cluster.consumer("auto.offset.reset", "earliest")) {
             consumer.assign(List.of(new TopicPartition("written", 0)));
-            assertThat(TestCluster.take(consumer, 1)).extracting(ConsumerRecord::value).containsExactly("new");
+            assertThat(TestCluster.take(consumer, 1))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("new");
         }
     }
 
@@ -43,7 +45,11 @@ class RemadeTopicTest extends ClusterFixture {
         cluster.createTable("overtaken", 1);
         remake("overtaken");
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
-            wire.call(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java").setClientSoftwareVersion("1"), 3);
+            wire.call(
+                    new ApiVersionsRequestData()
+                            .setClientSoftwareName("apache-kafka-java")
+                            .setClientSoftwareVersion("1"),
+                    3);
             long producer = wire.newProducer();
             for (int sequence = 100; sequence < 300; sequence += 20) {
                 assertThat(send(wire, producer, sequence)).isEqualTo(Errors.NONE);
@@ -60,16 +66,25 @@ class RemadeTopicTest extends ClusterFixture {
         cluster.createTable("committed", 1);
         cluster.write("committed", 0, 1);
         try (var admin = cluster.admin()) {
-            admin.alterConsumerGroupOffsets("movers", Map.of(partition, new OffsetAndMetadata(1))).all().get();
+            admin.alterConsumerGroupOffsets("movers", Map.of(partition, new OffsetAndMetadata(1)))
+                    .all()
+                    .get();
             remake("committed");
             try (var producer = cluster.producer()) {
                 producer.send(new ProducerRecord<>("committed", "key", "new")).get();
             }
-            long end = admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition).get().offset();
+            long end = admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                    .partitionResult(partition)
+                    .get()
+                    .offset();
 
-            admin.alterConsumerGroupOffsets("movers", Map.of(partition, new OffsetAndMetadata(end))).all().get();
+            admin.alterConsumerGroupOffsets("movers", Map.of(partition, new OffsetAndMetadata(end)))
+                    .all()
+                    .get();
 
-            assertThat(admin.listConsumerGroupOffsets("movers").partitionsToOffsetAndMetadata().get())
+            assertThat(admin.listConsumerGroupOffsets("movers")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
                     .containsEntry(partition, new OffsetAndMetadata(end));
         }
     }
@@ -96,12 +111,18 @@ class RemadeTopicTest extends ClusterFixture {
 
     private void awaitOnEachNode(String topic, Errors wanted) {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
-        TestCluster.await("the news of " + topic, () -> IntStream.range(0, cluster.nodes.size()).allMatch(node -> {
-            try (Wire wire = new Wire(cluster.nodes.kafkaAddress(node))) {
-                return ((MetadataResponseData) wire.call(request, 9)).topics().find(topic).errorCode() == wanted.code();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
+        TestCluster.await(
+                "the news of " + topic,
+                () -> IntStream.range(0, cluster.nodes.size()).allMatch(node -> {
+                    try (Wire wire = new Wire(cluster.nodes.kafkaAddress(node))) {
+                        return ((MetadataResponseData) wire.call(request, 9))
+                                        .topics()
+                                        .find(topic)
+                                        .errorCode()
+                                == wanted.code();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }));
     }
 }

@@ -3,8 +3,6 @@ package braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.errors.GroupNotEmptyException;
 import braid.cli.SecuredCluster.Issued;
 import braid.host.tls.Secrets;
 import braid.model.Right;
@@ -29,6 +27,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -38,6 +37,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -238,15 +238,20 @@ final class KafkaSecurityTest extends SecuredFixture {
                 firstValue(owner);
                 owner.commitSync();
 
-                assertThat(watcher.describeConsumerGroups(List.of("watched")).all().get().values())
+                assertThat(watcher.describeConsumerGroups(List.of("watched"))
+                                .all()
+                                .get()
+                                .values())
                         .singleElement()
                         .satisfies(described -> assertThat(described.members()).hasSize(1));
                 intruder.subscribe(List.of("changes"));
                 assertThatThrownBy(() -> firstValue(intruder)).isInstanceOf(GroupAuthorizationException.class);
-                assertThatThrownBy(admin.deleteConsumerGroups(List.of("watched")).all()::get)
+                assertThatThrownBy(
+                                admin.deleteConsumerGroups(List.of("watched")).all()::get)
                         .hasCauseInstanceOf(GroupNotEmptyException.class);
             }
-            assertThatThrownBy(watcher.alterConsumerGroupOffsets("watched", rewound).all()::get)
+            assertThatThrownBy(watcher.alterConsumerGroupOffsets("watched", rewound)
+                            .all()::get)
                     .hasCauseInstanceOf(GroupAuthorizationException.class);
             assertThatThrownBy(watcher.deleteConsumerGroups(List.of("watched")).all()::get)
                     .hasCauseInstanceOf(GroupAuthorizationException.class);

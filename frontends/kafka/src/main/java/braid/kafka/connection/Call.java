@@ -1,21 +1,16 @@
 package braid.kafka.connection;
 
 import braid.client.BraidClient;
-import braid.link.Futures;
-import braid.model.Right.Level;
-import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.DeleteGroupsRequestData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
 import braid.host.Loop;
 import braid.kafka.Broker;
 import braid.kafka.KafkaErrors;
 import braid.kafka.group.StoredGroup;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Right.Level;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.FindDelivered;
 import braid.server.ClientPresence;
@@ -24,6 +19,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** One request, and where it came from. */
@@ -70,9 +70,10 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
     public CompletableFuture<StoredGroup> group(String name) {
         return broker.coordinator
                 .find(caller(), name)
-                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.FORBIDDEN) && isAllowedOfAnyGroup()
-                        ? broker.coordinator.findAny(name)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> Futures.isRefusal(failure, ErrorCode.FORBIDDEN) && isAllowedOfAnyGroup()
+                                ? broker.coordinator.findAny(name)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Returns the client with which to read a group's record. Any right on all names lets a token see every group. */
@@ -82,7 +83,8 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
 
     /** No right lets a token be a member of another owner's group. */
     private boolean isAllowedOfAnyGroup() {
-        boolean looks = request instanceof DescribeGroupsRequestData || request instanceof ConsumerGroupDescribeRequestData;
+        boolean looks =
+                request instanceof DescribeGroupsRequestData || request instanceof ConsumerGroupDescribeRequestData;
         boolean manages = request instanceof DeleteGroupsRequestData
                 || request instanceof OffsetDeleteRequestData
                 || (request instanceof OffsetCommitRequestData commit && commit.generationIdOrMemberEpoch() < 0);

@@ -76,7 +76,9 @@ public final class Seeks {
         }
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
-                .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() > 0 && !call.context().isCompacting(feed)
+                .thenCompose(edge -> which == EARLIEST_TIMESTAMP
+                                && edge.changes() > 0
+                                && !call.context().isCompacting(feed)
                         ? StateInTopics.requireNoneIn(feed, call).thenApply(none -> edge)
                         : completedFuture(edge))
                 .thenCompose(edge -> {

@@ -1,14 +1,14 @@
 package braid.kafka.fetch;
 
 import braid.kafka.connection.Call;
-import braid.model.Feed;
-import braid.protocol.CompactedProtocol.ReadPolicy;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.config.TopicConfig;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.TopicPolicy;
+import braid.protocol.CompactedProtocol.ReadPolicy;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * MirrorMaker and Kafka Streams rebuild state from the beginning of a topic that they take to be compacted. If it is not, and has

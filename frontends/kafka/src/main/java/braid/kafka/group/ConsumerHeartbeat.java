@@ -96,9 +96,10 @@ public final class ConsumerHeartbeat {
                     Profile profile = profileOf(subscription, request.instanceId(), request.rebalanceTimeoutMs());
                     return admit(profile, (stored, line) -> {
                         if (stored.group.mustAwaitOtherProtocol(profile, true)) {
-                            return completedFuture(refusal(
-                                    Errors.COORDINATOR_LOAD_IN_PROGRESS,
-                                    "The group waits for its static members with group.protocol=classic to stop, and their sessions to end."));
+                            return completedFuture(
+                                    refusal(
+                                            Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                                            "The group waits for its static members with group.protocol=classic to stop, and their sessions to end."));
                         }
                         if (stored.group.phase() != Group.Phase.EMPTY && !stored.group.hasLeases()) {
                             return completedFuture(

@@ -3,7 +3,6 @@ package braid.kafka.group;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Objects;
 import braid.host.Loop;
 import braid.kafka.group.Generation.Beginning;
 import braid.kafka.group.Generation.Seat;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;

@@ -2,7 +2,6 @@ package braid.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.stream.IntStream;
 import braid.kafka.Outages;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Caller;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -288,7 +288,8 @@ public final class Produce {
                                 new ProducerConnection(
                                         call.connection().id,
                                         client,
-                                        call.connection().answers.before(asked), ExclusiveProducers.nameOf(call, batch.producerId()))))
+                                        call.connection().answers.before(asked),
+                                        ExclusiveProducers.nameOf(call, batch.producerId()))))
                 .whenComplete((offset, failure) -> {
                     if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
                         asked.refusal = refusal.code();

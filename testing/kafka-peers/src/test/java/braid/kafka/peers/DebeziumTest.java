@@ -128,8 +128,7 @@ class DebeziumTest extends Captures {
                 insert into drafts values (1); drop table drafts""");
 
         assertThat(read("orders", 2))
-                .containsExactly(
-                        "{id:1} c {id:1,state:null,paid:null}", "{id:1} u {id:1,state:placed,paid:false}");
+                .containsExactly("{id:1} c {id:1,state:null,paid:null}", "{id:1} u {id:1,state:placed,paid:false}");
         assertThat(read("lines", 4))
                 .containsExactly(
                         "{id:1,line:7} c {line:7,id:1}",

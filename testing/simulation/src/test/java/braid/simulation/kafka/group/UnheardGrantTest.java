@@ -21,10 +21,13 @@ final class UnheardGrantTest extends KafkaGroupStory {
                 .toList();
         epoch = beat(heartbeatOf("a", epoch).setTopicPartitions(kept)).memberEpoch();
         beat(heartbeatOf("b", -1));
-        assertThat(partitionsIn(beat(heartbeatOf("a", epoch)))).as("the answer that is lost").hasSize(2);
+        assertThat(partitionsIn(beat(heartbeatOf("a", epoch))))
+                .as("the answer that is lost")
+                .hasSize(2);
         int newcomer = joinAs("c").memberEpoch();
 
-        assertThat(partitionsIn(beat(heartbeatOf("a", epoch).setTopicPartitions(kept)))).hasSize(1);
+        assertThat(partitionsIn(beat(heartbeatOf("a", epoch).setTopicPartitions(kept))))
+                .hasSize(1);
 
         assertThat(partitionsIn(beat(heartbeatOf("c", newcomer).setRebalanceTimeoutMs(300_000))))
                 .hasSize(1)
@@ -39,7 +42,10 @@ final class UnheardGrantTest extends KafkaGroupStory {
     }
 
     private ConsumerGroupHeartbeatRequestData heartbeatOf(String id, int epoch) {
-        return new ConsumerGroupHeartbeatRequestData().setGroupId(group).setMemberId(id).setMemberEpoch(epoch);
+        return new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(group)
+                .setMemberId(id)
+                .setMemberEpoch(epoch);
     }
 
     private ConsumerGroupHeartbeatResponseData beat(ConsumerGroupHeartbeatRequestData request) {
