@@ -13,6 +13,7 @@ import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.UpdateRegisters;
 import braid.shard.loss.LossJudge;
 import braid.wire.Records;
+import braid.wire.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class ProducerIds {
 
     private static final String LAST_TURN = "kafka/last-turn";
 
+    @Since(9)
     private record Turn(long number) {}
 
     private ProducerIds() {}
