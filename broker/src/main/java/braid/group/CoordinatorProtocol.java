@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.link.LinkProtocol.Done;
+import braid.wire.Since;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.PartitionSet;
@@ -16,7 +18,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How a client's request gets from the node that it asked to the leader of a group's shard, and what that asks of other shards. Tags 200, 201, 480 to 482 and 874. */
+/** How a client's request gets from the node that it asked to the leader of a group's shard, and what that asks of other shards. Tags 200, 201, 480 to 482, 874 and 2120. */
 public final class CoordinatorProtocol implements Vocabulary.Protocol {
     /**
      * Answered as the request itself is.
@@ -65,4 +67,9 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
 
     /** The refusal for the reader at this place in the request. */
     public record Expired(int index, Failure failure) {}
+
+    /** Fails with {@code TOO_LARGE} if the groups on a node could not follow a feed to so many streams. */
+    @Since(9)
+    @Tag(2120)
+    public record RequireRoomForStreams(int feed, int streams) implements Request<Done> {}
 }

@@ -1,5 +1,8 @@
 package braid.group;
 
+import java.util.concurrent.CompletableFuture;
+import braid.link.LinkProtocol.Done;
+import braid.group.CoordinatorProtocol.RequireRoomForStreams;
 import braid.catalog.ByFeed;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
@@ -57,6 +60,10 @@ final class Coordinators implements Shards.Observer {
 
     void start() {
         shards.observe(room);
+        context.dispatcher().serve(RequireRoomForStreams.class, (link, resize) -> {
+            ResizeForecast.requireRoom(resize, shards);
+            return CompletableFuture.completedFuture(new Done());
+        });
         shards.observe(this);
         Catalog catalog = context.catalog();
         catalog.onFeedChange(feed -> {

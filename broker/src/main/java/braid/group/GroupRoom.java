@@ -93,8 +93,12 @@ final class GroupRoom implements Shards.Observer {
             return Weight.NONE;
         }
         long seats = Records.decode(GroupRecordSummary.class, group).seats().size();
-        long all = GROUP_BYTES + Math.max(group.length(), seats * SEAT_BYTES);
-        return new Weight(all, seats == 0 ? 0 : all, GROUP_BYTES + group.length());
+        return weightOf(group.length(), seats);
+    }
+
+    static Weight weightOf(long bytes, long seats) {
+        long all = GROUP_BYTES + Math.max(bytes, seats * SEAT_BYTES);
+        return new Weight(all, seats == 0 ? 0 : all, GROUP_BYTES + bytes);
     }
 
     @Override

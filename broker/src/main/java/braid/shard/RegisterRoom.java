@@ -21,22 +21,27 @@ public final class RegisterRoom {
         CATALOG
     }
 
-    private enum Kind {
-        GROUPS(6, "records about groups. Drop some that are not needed"),
+    enum Kind {
+        GROUPS(6, 0, "records about groups. Drop some that are not needed"),
         /** Above what the intakes' own limits on marks and rounds come to. */
-        PRODUCERS(16, "records about Kafka producers"),
-        TRIM_NOTES(6, "notes about trimmed feeds. Drop feeds that are not needed"),
-        WRITER_STATES(16, "named writers' states. Drop some that are not needed"),
+        PRODUCERS(16, 0, "records about Kafka producers"),
+        TRIM_NOTES(6, 16, "notes about trimmed feeds. Drop feeds that are not needed"),
+        WRITER_STATES(16, 16, "named writers' states. Drop some that are not needed"),
         /** Above what the limit on names comes to. */
-        WRITERS(4, "records about named writers"),
-        ERASURES(4, "erasures. Each is kept until retention has passed it"),
+        WRITERS(4, 0, "records about named writers"),
+        ERASURES(4, 16, "erasures. Each is kept until retention has passed it"),
         /** The catalog, or in other shards fences and small notes. */
-        CLUSTER(8, "records about feeds and nodes. Drop feeds that are not needed");
+        CLUSTER(8, 0, "records about feeds and nodes. Drop feeds that are not needed");
 
         final long mebibytes;
+
+        /** What {@link RegisterHeap} divides the heap by, or 0. */
+        final int partOfHeap;
+
         final String description;
 
-        Kind(long mebibytes, String description) {
+        Kind(long mebibytes, int partOfHeap, String description) {
+            this.partOfHeap = partOfHeap;
             this.mebibytes = mebibytes;
             this.description = description;
         }
@@ -61,13 +66,30 @@ public final class RegisterRoom {
     /** For a register's stamp and lengths. */
     public static final int OVERHEAD_BYTES = 16;
 
+    /** For a register's objects and its place in the map. */
+    private static final int HEAP_BYTES = 160;
+
+    private final Map<Kind, Integer> counts = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> bytes = new EnumMap<>(Kind.class);
     private long sharedBytes;
-    private int ofProducers;
 
     /** Returns how many registers are about Kafka producers. */
     int ofProducers() {
-        return ofProducers;
+        return counts.getOrDefault(Kind.PRODUCERS, 0);
+    }
+
+    /** Returns about what one copy of a kind's registers takes in the heap. */
+    long weightOf(Kind kind) {
+        return bytes.getOrDefault(kind, 0L) + (long) counts.getOrDefault(kind, 0) * HEAP_BYTES;
+    }
+
+    static long weightOf(String key, @Nullable Bytes value) {
+        return value == null ? 0 : key.length() + sizeOf(value) + HEAP_BYTES;
+    }
+
+    /** Returns how many bytes of groups a shard takes. */
+    public static long quotaOfGroups() {
+        return Kind.GROUPS.mebibytes << 20;
     }
 
     /** Counts a change of one register. Null stands for none. */
@@ -76,7 +98,9 @@ public final class RegisterRoom {
         long values = sizeOf(after) - sizeOf(before);
         sharedBytes += values + (long) keys * key.length();
         Kind kind = Kind.of(key);
-        ofProducers += kind == Kind.PRODUCERS ? keys : 0;
+        if (keys != 0) {
+ counts.merge(kind, keys, Integer::sum);
+}
         bytes.merge(
                 kind,
                 keys == 0 ? values : values + (long) keys * Bytes.utf8(key).length(),

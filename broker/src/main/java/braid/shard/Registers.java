@@ -28,12 +28,28 @@ public final class Registers {
         public static final long KEEP_FIRST = -2;
     }
 
+    private static final int LARGE_BYTES = 16 << 10;
+
     private final NavigableMap<String, Register> byKey = new TreeMap<>();
     private final RegisterRoom room = new RegisterRoom();
     private int version = Versions.FIRST;
 
     public Registers(List<Register> saved) {
-        saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
+        saved.forEach(register -> set(
+                staysInCheckpoint(register) ? register : withOwnValue(register.key, register.stamp, register.value)));
+    }
+
+    /** A replica holds its last checkpoint anyway, and a large state is not worth a second copy. */
+    static boolean staysInCheckpoint(Register register) {
+        return register.value != null
+                && register.value.length() >= LARGE_BYTES
+                && RegisterRoom.Kind.of(register.key) == RegisterRoom.Kind.WRITER_STATES;
+    }
+
+    /** Takes the values that have not changed since from a new checkpoint, so that the last one can go. */
+    void moveInto(List<Register> checkpointed) {
+        checkpointed.forEach(
+                saved -> byKey.computeIfPresent(saved.key, (key, now) -> now.stamp == saved.stamp ? saved : now));
     }
 
     public @Nullable Register get(String key) {
@@ -101,6 +117,10 @@ public final class Registers {
         if (register.key.startsWith(LogVersion.PREFIX)) {
             version = LogVersion.highestIn(under(LogVersion.PREFIX));
         }
+    }
+
+    long weightOf(RegisterRoom.Kind kind) {
+        return room.weightOf(kind);
     }
 
     public int ofProducers() {

@@ -289,7 +289,10 @@ public final class Shard implements StateMachine {
     }
 
     public CompletableFuture<Long> update(List<Registers.Put> puts, RegisterRoom.Limit limit) {
-        return puts.isEmpty() && !held && isSparingEntries() ? confirm() : submit(new Update(puts, limit));
+        if (puts.isEmpty() && !held && isSparingEntries()) {
+            return confirm();
+        }
+        return shards.registerHeap.admit(this, puts, limit, () -> submit(new Update(puts, limit)));
     }
 
     /**
@@ -695,8 +698,25 @@ public final class Shard implements StateMachine {
                 manifest -> unlessReplaced(
                         context.host()
                                 .worker("checkpoint")
-                                .submit(() -> Records.encode(Saved.class, toSave.apply(manifest))),
-                        state -> checkpoint(last, manifest, state)));
+                                .submit(() -> Encoded.of(toSave.apply(manifest))),
+                        encoded -> {
+                            registers.moveInto(encoded.largeRegisters);
+                            checkpoint(last, manifest, encoded.state);
+                        }));
+    }
+
+    /** A checkpoint's state, and the registers whose values are to stay in it. */
+    private record Encoded(Bytes state, List<Registers.Register> largeRegisters) {
+        static Encoded of(Saved saved) {
+            Bytes state = Records.encode(Saved.class, saved);
+            return saved.registers.stream().noneMatch(Registers::staysInCheckpoint)
+                    ? new Encoded(state, List.of())
+                    : new Encoded(
+                            state,
+                            Records.decode(Saved.class, state).registers.stream()
+                                    .filter(Registers::staysInCheckpoint)
+                                    .toList());
+        }
     }
 
     /** The log since the checkpoint is in memory. Where the heap is short, it is no longer than a checkpoint. */

@@ -127,6 +127,7 @@ public final class Shards {
     final Fetcher fetcher;
     public final LeaderRounds leading;
     public final WriterNames writerNames;
+    final RegisterHeap registerHeap;
     final WriteRate writeRate;
     final HistoryRate historyRate;
     final WriterRoom writerRoom = new WriterRoom(this);
@@ -157,6 +158,7 @@ public final class Shards {
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.partitionHeap = new PartitionHeap(context.catalog());
         this.leading = new LeaderRounds(context);
+        this.registerHeap = new RegisterHeap(this);
         this.writerNames = new WriterNames(context);
 
         List<Integer> outgrown = SoleCopies.requireWhole(context);

@@ -3,6 +3,7 @@ package braid.shard.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.shard.RegisterRoom.Limit;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -160,18 +161,18 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     /** A deposed leader may lack the claim or a checkpoint, so only one that has committed an entry since says that they are lost. */
-    CompletableFuture<Long> save(SaveCheckpoint request) {
+    CompletableFuture<Long> save(SaveCheckpoint request, Limit limit) {
         try {
-            return store(request);
+            return store(request, limit);
         } catch (BraidException refusal) {
             if (refusal.code() != ErrorCode.WRITER_FORGOTTEN) {
                 throw refusal;
             }
-            return shard.close(Stamps.NONE).thenCompose(closed -> store(request));
+            return shard.close(Stamps.NONE).thenCompose(closed -> store(request, limit));
         }
     }
 
-    private CompletableFuture<Long> store(SaveCheckpoint request) {
+    private CompletableFuture<Long> store(SaveCheckpoint request, Limit limit) {
         Claim claim = require(request.epoch());
         Saved last = saved();
         boolean isFirst = last == null || last.epoch != request.epoch();
@@ -183,7 +184,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             Saved next = new Saved(request.epoch(), request.number(), claim.bid.history(), request.checkpoint());
             puts.add(new Put(CHECKPOINTS + name, Put.ANY, Records.encode(Saved.class, next)));
         }
-        return update(puts);
+        return update(puts, limit);
     }
 
     /** Removes the checkpoint and the marks, and unless it is to be kept the claim. */
@@ -339,7 +340,11 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     private CompletableFuture<Long> update(List<Put> puts) {
-        return shard.update(puts)
+        return update(puts, Limit.QUOTA);
+    }
+
+    private CompletableFuture<Long> update(List<Put> puts, Limit limit) {
+        return shard.update(puts, limit)
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
                         ? Futures.refused(ErrorCode.BUSY, "Another request for the writer '" + name + "' came first.")
                         : CompletableFuture.failedFuture(error));

@@ -3,6 +3,7 @@ package braid.shard.session;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
+import braid.shard.RegisterRoom.Limit;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.Link;
@@ -57,6 +58,8 @@ public final class WriterNames {
         BraidException refusalOf(Hello client, String name);
     }
 
+    private static final Hello NOBODY = Hello.of(0, LinkProtocol.CLIENT, "");
+
     private final Catalog catalog;
     private final Leaders leaders;
     private Reservations reservations = (client, name) -> null;
@@ -94,7 +97,7 @@ public final class WriterNames {
         shards.serve(
                 StoreCheckpoint.class,
                 (shard, store) ->
-                        in(shard, store.request().name()).save(store.request()).thenApply(stamp -> new Done()));
+                        in(shard, store.request().name()).save(store.request(), limitOf(store.request().name())).thenApply(stamp -> new Done()));
         shards.serve(
                 ReleaseName.class,
                 (shard, release) -> in(shard, release.name())
@@ -124,7 +127,7 @@ public final class WriterNames {
                         false,
                         open -> catalog.refresh()
                                 .thenCompose(fresh ->
-                                        ifAllowed(Hello.of(0, LinkProtocol.CLIENT, ""), name, () -> open(open))))
+                                        ifAllowed(NOBODY, name, () -> open(open))))
                 .thenCompose(found -> drop(new DropWriter(name, found.epoch())));
     }
 
@@ -140,6 +143,11 @@ public final class WriterNames {
                     BraidException refusal = reservations.refusalOf(client, name);
                     return refusal == null ? work.get() : CompletableFuture.failedFuture(refusal);
                 });
+    }
+
+    /** No team can take the room that a reserved name needs. */
+    private Limit limitOf(String name) {
+        return reservations.refusalOf(NOBODY, name) == null ? Limit.QUOTA : Limit.RESERVE;
     }
 
     private WriterMarks in(Shard shard, String name) {

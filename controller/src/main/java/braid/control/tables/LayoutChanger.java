@@ -4,6 +4,11 @@ import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.model.Limits;
+import java.util.stream.IntStream;
+import braid.catalog.AdoptedVersion;
+import braid.wire.NeededVersion;
+import braid.group.CoordinatorProtocol.RequireRoomForStreams;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
@@ -64,6 +69,7 @@ public final class LayoutChanger {
     /** Fenced streams wait for the outcome, so this only leaves time for a home shard to elect a leader. */
     private static final long DEADLINE_MICROS = 3_000_000;
 
+    private static final long ROOM_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 1_000_000;
     private static final int BUSY_RETRY_MILLIS = 100;
 
@@ -96,7 +102,8 @@ public final class LayoutChanger {
         if (earlier != null) {
             return earlier;
         }
-        return measure(feed, request.shape())
+        return requireRoomForGroups(feed, request.shape())
+                .thenCompose(fits -> measure(feed, request.shape()))
                 .thenCompose(measured -> calculate(() -> layoutFor(feed, request.shape(), measured))
                         .thenCompose(layout -> calculate(() -> new Transition(feed, feed.layout(), layout))
                                 .thenCompose(transition -> carryOut(feed, request, measured, layout, transition))));
@@ -124,6 +131,32 @@ public final class LayoutChanger {
                 .thenCompose(alive -> editor.order(subject, request.ticket(), draft -> propose(draft, feed, proposal)))
                 .thenCompose(recorded -> settle(proposal))
                 .thenCompose(settled -> requireCommitted(feed, request.ticket(), measured));
+    }
+
+    /** Asks the usual leader of each shard that has groups. One that does not answer holds up no resize. */
+    private CompletableFuture<?> requireRoomForGroups(Feed feed, Shape shape) {
+        if (!(shape instanceof Shape.Resize resize) || resize.streams() <= feed.streams() || resize.streams() > Limits.STREAMS) {
+            return completedFuture(null);
+        }
+        RequireRoomForStreams check = new RequireRoomForStreams(feed.id(), resize.streams());
+        if (NeededVersion.of(check) > AdoptedVersion.in(catalog)) {
+            return completedFuture(null);
+        }
+        return Futures.all(IntStream.range(0, catalog.foundingShards())
+                .boxed()
+                .flatMap(shard -> catalog.replicasOf(shard).stream()
+                        .filter(context.peers()::isReachable)
+                        .limit(1))
+                .distinct()
+                .map(node -> requireRoomOn(node, check))
+                .toList());
+    }
+
+    private CompletableFuture<Done> requireRoomOn(int node, RequireRoomForStreams check) {
+        CompletableFuture<Done> answer = context.peers().call(node, check);
+        CompletableFuture<Boolean> isFull = answer.handle((done, failure) -> Futures.isRefusal(failure, ErrorCode.TOO_LARGE));
+        return Futures.within(context.loop(), ROOM_MICROS, isFull, false)
+                .thenCompose(full -> full ? answer : completedFuture(new Done()));
     }
 
     /** Work on a layout grows with its ranges times the feed's tables, and can take seconds. */

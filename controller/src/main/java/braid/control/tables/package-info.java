@@ -2,7 +2,7 @@
  * Creates, changes and drops tables and feeds. The {@code LayoutChanger} gives feeds new layouts, and the {@code
  * Pruner} drops the old ones.
  *
- * <p>May use: protocol, catalog, config, metadata, peer, placement, recovery, reshape, retention, shard, shard.time,
+ * <p>May use: protocol, catalog, config, group, metadata, peer, placement, recovery, reshape, retention, shard, shard.time,
  * topic.broker.
  */
 @NullMarked

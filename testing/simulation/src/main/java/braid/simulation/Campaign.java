@@ -92,6 +92,8 @@ public final class Campaign {
             }
             if (seed % 2 == 0) {
                 RivalWriters.run(seed, story);
+            } else {
+                DroppedNames.run(seed, story);
             }
             passed(seed, result);
         } catch (RuntimeException | AssertionError cause) {

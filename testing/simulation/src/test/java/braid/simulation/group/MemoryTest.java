@@ -3,6 +3,7 @@ package braid.simulation.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.group.CoordinatorProtocol;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
@@ -92,7 +93,7 @@ class MemoryTest {
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         rig.world.await(groups.checkpoints("grown", "narrow", Start.earliest()));
         restartWith(SMALL_HEAP);
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+        resizeUnchecked();
 
         assertThat(rig.world.await(groups.show("grown")).streams()).hasSize(48);
         rig.world.await(groups.drop("grown"));
@@ -122,7 +123,7 @@ class MemoryTest {
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         List<String> names = IntStream.range(0, 500).mapToObj(i -> "grown" + i).toList();
         names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+        resizeUnchecked();
         names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
 
         rig.world.await(write(stored, 100_000));
@@ -135,7 +136,7 @@ class MemoryTest {
         GroupOptions options = GroupOptions.of("grown", "narrow").startingAt(Start.earliest());
         GroupWorker worker = rig.world.await(rig.client.joinAsync(options));
         restartWith(8 << 20);
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+        resizeUnchecked();
         rig.runFor(30_000);
 
         assertThatThrownBy(() -> {
@@ -152,6 +153,24 @@ class MemoryTest {
         IntStream.range(0, MANY / 2).forEach(number -> rig.world.await(groups.drop("g" + number)));
         rig.runFor(2000);
         rig.world.await(rig.client.joinAsync(options));
+    }
+
+    @Test
+    void aResizeThatWouldLeaveAGroupWithoutRoomIsRefusedAndEndsNoWorker() {
+        assertThat(fill()).isEqualTo(MANY);
+        rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
+        rig.world.await(rig.client.admin().createFeed("unread", List.of("orders"), 1));
+        GroupWorker worker = rig.world.await(rig.client.joinAsync(GroupOptions.of("grown", "narrow").startingAt(Start.earliest())));
+        restartWith(8 << 20);
+
+        rig.assertRefused(ErrorCode.TOO_LARGE, "heap of 8 MiB", rig.client.admin().resize("narrow", 48));
+        rig.world.await(rig.client.admin().resize("unread", 48));
+
+        rig.runFor(5_000);
+        assertThat(worker.poll()).isNull();
+        IntStream.range(0, MANY / 2).forEach(number -> rig.world.await(groups.drop("g" + number)));
+        rig.runFor(2000);
+        rig.world.await(rig.client.admin().resize("narrow", 48));
     }
 
     @Test
@@ -183,6 +202,16 @@ class MemoryTest {
 
         assertThat(rig.world.await(rig.client.call(new Diagnose())).groups()).isEqualTo(made + 1);
         assertThat(Collections.max(askedAt.values())).isLessThan(20);
+    }
+
+    /** As when the nodes that have the groups do not answer the question for room. */
+    private void resizeUnchecked() {
+        rig.world.network().intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof CoordinatorProtocol.RequireRoomForStreams)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        rig.world.await(rig.client.admin().resize("narrow", 48));
     }
 
     private void restartWith(long heapBytes) {

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a name keeps, and for how long. {@link braid.simulation.RivalWriters} has the races. */
 class NamedWritersTest extends Story {
+    private static final Bytes LARGE_STATE = Bytes.utf8("0123456789".repeat(10_000));
+
     @Test
     void marksOutlastRetentionRestartsAndEmptyDisks() {
         start(new Plan(3, 3, keeping(Duration.ofSeconds(5)), SMALL), 20, 1);
@@ -240,6 +242,43 @@ class NamedWritersTest extends Story {
     }
 
     @Test
+    void statesThatAreSavedAtOnceKeepToTheirShareOfTheSmallestHeap() {
+        start(3, 6, 20, 1);
+        node(2).host.setHeapBytes(16 << 20);
+        node(2).restart();
+        awaitHealth();
+        pass(2);
+        List<NamedWriter> all = IntStream.range(0, 60).mapToObj(this::openNumber).toList();
+
+        List<CompletableFuture<Void>> saves =
+                all.stream().map(own -> own.checkpoint(LARGE_STATE)).toList();
+        await(() -> saves.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(list().stream().mapToInt(WriterInfo::stateBytes).sum()).isBetween(800_000, 1_300_000);
+        assertRefused(ErrorCode.TOO_LARGE, () -> world.await(open().checkpoint(LARGE_STATE)));
+        world.await(open().checkpoint(Bytes.utf8("small")));
+    }
+
+    @Test
+    void statesThatWereStoredBeyondTheShareAreLoadedSavedAgainAndDropped() {
+        start(3, 2, 20, 1);
+        IntStream.range(0, 20).forEach(i -> world.await(openNumber(i).checkpoint(LARGE_STATE)));
+        save(500, i -> "key" + i);
+        cluster.nodes.forEach(node -> node.host.setHeapBytes(16 << 20));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+
+        NamedWriter again = openNumber(0);
+        assertThat(again.lastCheckpoint()).map(Checkpoint::state).contains(LARGE_STATE);
+        world.await(again.checkpoint(LARGE_STATE));
+        assertRefused(ErrorCode.TOO_LARGE, () -> world.await(open().checkpoint(LARGE_STATE)));
+        IntStream.range(0, 12)
+                .forEach(i -> world.await(cluster.operator.namedWriters().drop("name" + i)));
+        pass(1);
+        world.await(open().checkpoint(LARGE_STATE));
+    }
+
+    @Test
     void anEpochGoesOnThroughSplitsAndMergesWithChangesUnderWay() {
         start(new Plan(3, 2, Policy.DEFAULT, SMALL.withMoves(Moves.ON)), 20, 1);
         NamedWriter own = open();
@@ -340,6 +379,10 @@ class NamedWritersTest extends Story {
 
     private int lastShard() {
         return openShards().get(0);
+    }
+
+    private NamedWriter openNumber(int number) {
+        return world.await(cluster.operator.openNamedWriter("name" + number));
     }
 
     private NamedWriter open() {
