@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -149,6 +150,12 @@ public final class FrontendContext {
         BraidClient.Builder builder =
                 BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
         return isSecured() && token.equals(ownToken()) ? builder.withoutAddressSearch() : builder;
+    }
+
+    /** Runs a job on the node's thread of this name. The answer comes on the loop. */
+    public <T> CompletableFuture<T> onThread(String name, Callable<T> job) {
+        return atNode(() -> shared.node.context().host().worker(name).submit(job))
+                .whenCompleteAsync((done, failure) -> {}, loop);
     }
 
     public void onProducerDropped() {

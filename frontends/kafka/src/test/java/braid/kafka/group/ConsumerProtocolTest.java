@@ -1,8 +1,10 @@
 package braid.kafka.group;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.kafka.ClusterFixture;
 import braid.kafka.TestCluster;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -37,7 +40,7 @@ import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Java's consumer with {@code group.protocol=consumer}. */
 class ConsumerProtocolTest extends ClusterFixture {
@@ -201,11 +204,37 @@ class ConsumerProtocolTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(", "((a{1000}){1000}){1000}"})
+    @MethodSource("badPatterns")
     void aBadPatternIsRefused(String pattern) {
         try (var consumer = member("patterns")) {
             consumer.subscribe(new SubscriptionPattern(pattern));
             assertThatThrownBy(() -> TestCluster.take(consumer, 1)).isInstanceOf(InvalidRegularExpression.class);
+        }
+    }
+
+    static List<String> badPatterns() {
+        return List.of(
+                "(",
+                "((a{1000}){1000}){1000}",
+                "((a{1000})\\Q\\E{1000})\\Q\\E{1000}",
+                "((a{1000})(?i){1000})(?s){1000}",
+                "(?i)[a-\\x{10ffff}]");
+    }
+
+    @Test
+    void aPatternThatRecursesDeeplyEndsNoNode() {
+        cluster.createTable("deep", 1);
+        cluster.write("deep", 0, 1);
+        try (var consumer = member("deep", "auto.offset.reset", "earliest")) {
+            consumer.subscribe(new SubscriptionPattern("x?".repeat(9_000) + "deep"));
+            assertThat(catchThrowable(() -> TestCluster.take(consumer, 1)))
+                    .as("whether the stack is enough depends on the compiler")
+                    .matches(refusal -> refusal == null || refusal instanceof InvalidRegularExpression);
+        }
+        try (var consumer = member("wide", "auto.offset.reset", "earliest")) {
+            consumer.subscribe(new SubscriptionPattern(
+                    IntStream.range(0, 500).mapToObj(n -> n + "-topic|").collect(joining()) + "deep"));
+            assertThat(TestCluster.take(consumer, 1)).hasSize(1);
         }
     }
 
