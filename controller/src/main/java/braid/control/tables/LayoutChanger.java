@@ -154,7 +154,7 @@ public final class LayoutChanger {
 
     private CompletableFuture<Done> requireRoomOn(int node, RequireRoomForStreams check) {
         CompletableFuture<Done> answer = context.peers().call(node, check);
-        CompletableFuture<Boolean> isFull = answer.handle((done, failure) -> Futures.isRefusal(failure, ErrorCode.TOO_LARGE));
+        CompletableFuture<Boolean> isFull = answer.handle((done, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.TOO_LARGE));
         return Futures.within(context.loop(), ROOM_MICROS, isFull, false)
                 .thenCompose(full -> full ? answer : completedFuture(new Done()));
     }
