@@ -29,3 +29,7 @@ If every shard goes back to before the drop, the old life is whole again, with i
 | **Keep the gap at home until the loss is accepted** | Chosen. It takes one new option. |
 
 A gap ends at the mark that the successors inherited. If they have deleted that for a higher one, it ends there, and may name changes that were not lost.
+
+## Checks
+
+`DroppedNames` has four programs that drop their names amid moves and a loss. Without lives and gaps, 7 of its first 20 seeds fail with a change that was answered as saved. With them, one of 300 further seeds failed: the error named only the gap that it had met, while accepting the loss accepts all. It now names the span of all.

@@ -52,9 +52,7 @@ final class Spans {
         Bytes position = requireNonNull(write.position);
         PendingWrites.Result placed = write.results.get(0);
         Table table = requireNonNull(placed.destination).table;
-        for (Gap gap : gaps) {
-            gap.requireOutside(table, placed.partition, position);
-        }
+        Gap.requireOutside(gaps, table, placed.partition, position);
         write.spans = this;
         return NamedWriterProtocol.compare(position, highestMark) > 0
                 || marks.stream().noneMatch(shard -> shard.haveSaved(table, placed.partition, position));

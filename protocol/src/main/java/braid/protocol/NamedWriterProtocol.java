@@ -2,6 +2,7 @@ package braid.protocol;
 
 import static braid.protocol.Arguments.require;
 
+import java.util.Collections;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -69,17 +70,25 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
      * @param kept the marks that it has now
      */
     public record Gap(Mark had, ShardMarks kept) {
-        /** Throws if a change may be one of those. */
-        public void requireOutside(Table table, int partition, Bytes position) {
-            long slot = table.slotOf(partition);
-            if (had.covers(slot, position) && !kept.cover(slot, position)) {
-                throw new BraidException(
-                        ErrorCode.NOT_FOUND,
-                        ("The change at position %s may have been lost with shard %d, which had passed its partitions on by then."
-                                        + " Its changes after %s and up to %s cannot be saved again, since later ones may have followed."
-                                        + " Salvage them, or do without. Then accept the writer's loss, and send the source again.")
-                                .formatted(shown(position), had.origin, shown(kept.own()), shown(had.position)));
+        /** Throws if a change may be in any of a name's gaps. The error tells of all, since they are accepted together. */
+        public static void requireOutside(List<Gap> all, Table table, int partition, Bytes position) {
+            for (Gap gap : all) {
+                long slot = table.slotOf(partition);
+                if (gap.had.covers(slot, position) && !gap.kept.cover(slot, position)) {
+                    throw refusal(all, gap, position);
+                }
             }
+        }
+
+        private static BraidException refusal(List<Gap> all, Gap met, Bytes position) {
+            Bytes after = Collections.min(all.stream().map(gap -> gap.kept.own()).toList(), NamedWriterProtocol::compare);
+            Bytes through = Collections.max(all.stream().map(gap -> gap.had.position).toList(), NamedWriterProtocol::compare);
+            return new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    ("The change at position %s may have been lost with shard %d, which had passed its partitions on by then."
+                                    + " Some changes after %s and up to %s cannot be saved again, since later ones may have followed."
+                                    + " Salvage them, or do without. Then accept the writer's loss, and send the source again.")
+                            .formatted(shown(position), met.had.origin, shown(after), shown(through)));
         }
 
         private static String shown(Bytes position) {

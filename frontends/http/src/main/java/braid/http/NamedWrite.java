@@ -127,9 +127,7 @@ record NamedWrite(Site site, Exchange exchange, String name, long epoch, Bytes a
         int saved = 0;
         for (int line = 0; line < changes.size(); line++) {
             Bytes position = requireNonNull(changes.get(line).position());
-            for (Gap gap : found.gaps()) {
-                gap.requireOutside(table, partitions[line], position);
-            }
+            Gap.requireOutside(found.gaps(), table, partitions[line], position);
             if (!marksOf(marks, owners.shardOf(table, partitions[line])).haveSaved(table, partitions[line], position)) {
                 ends.put(parts.add(partitions[line], changes.get(line).encoded()), position);
                 saved++;
