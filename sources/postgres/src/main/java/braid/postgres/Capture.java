@@ -58,8 +58,23 @@ public final class Capture {
     /** Returns how much log the server keeps for a source, whether or not that is running. */
     public static long heldWalBytes(SourceConfig source) throws SQLException {
         try (Database database = Database.forQueries(source)) {
-            return Slot.find(database, source).map(Slot::heldBytes).orElse(0L);
+            return heldWalBytes(database, source);
         }
+    }
+
+    /**
+     * Does for a source that does not run what cannot wait: it takes the tables out of the publication whose writes that makes
+     * fail. Returns {@link #heldWalBytes}.
+     */
+    public static long tend(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            new Publisher(database, source).releaseBroken();
+            return heldWalBytes(database, source);
+        }
+    }
+
+    private static long heldWalBytes(Database database, SourceConfig source) throws SQLException {
+        return Slot.find(database, source).map(Slot::heldBytes).orElse(0L);
     }
 
     /**
@@ -112,7 +127,17 @@ public final class Capture {
                     SlotWatch watch = new SlotWatch(
                             catalog, replication, source, start, stream.serverPid(), bytes -> heldWalBytes = bytes);
                     Session session = new Session(
-                            stream, rounds, json, formats, sink, handed, checkpoints, backfills, memory.notes())) {
+                            stream,
+                            rounds,
+                            catalog,
+                            source,
+                            json,
+                            formats,
+                            sink,
+                            handed,
+                            checkpoints,
+                            backfills,
+                            memory.notes())) {
                 failure = null;
                 follow(session, watch);
             }
