@@ -33,3 +33,5 @@ A gap ends at the mark that the successors inherited. If they have deleted that 
 ## Checks
 
 `DroppedNames` has four programs that drop their names amid moves and a loss. Without lives and gaps, 7 of its first 20 seeds fail with a change that was answered as saved. With them, one of 300 further seeds failed: the error named only the gap that it had met, while accepting the loss accepts all. It now names the span of all.
+
+The first version let rivals outbid an opening while it settled. Seven of 119 seeds of `RivalWriters` then never opened the name after a loss, though its 20 fixed seeds passed. The home shard now has rivals wait for up to 3 s, and is settled last.

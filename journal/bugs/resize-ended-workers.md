@@ -10,4 +10,4 @@
 
 **Cost.** A resize to more streams reads every group's summary once. A node that does not answer within a second is passed over, so that it holds up no resize, and its workers can then still be ended.
 
-**Test.** `MemoryTest.aResizeThatWouldLeaveAGroupWithoutRoomIsRefusedAndEndsNoWorker`. Three tests of what follows such a resize now drop the question on its way.
+**Test.** `MemoryTest.aResizeThatWouldLeaveAGroupWithoutRoomIsRefusedAndEndsNoWorker`. Three tests of what follows such a resize now shrink the heaps once it is admitted.

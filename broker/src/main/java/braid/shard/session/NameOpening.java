@@ -53,7 +53,7 @@ final class NameOpening {
     }
 
     static WriterFound found(NameHeld atHome, List<NameHeld> others, Catalog catalog) {
-        List<NameHeld> all = Stream.concat(Stream.of(atHome), others.stream()).toList();
+        List<NameHeld> all = join(atHome, others);
         int history = historyIn(catalog);
         List<NameHeld> witnesses = atHome.checkpoint() != null ? List.of(atHome) : all;
         Gaps gaps = atHome.gaps();
@@ -72,11 +72,11 @@ final class NameOpening {
 
     private CompletableFuture<WriterFound> claimOthers(List<NameHeld> atHome) {
         leaders.requireRoom();
-        Stream<CompletableFuture<NameHeld>> others =
-                map.now().shards().stream().filter(shard -> shard != home).map(shard -> leaders.call(claimOf(shard)));
-        return Futures.all(Stream.concat(Stream.of(completedFuture(atHome.get(0))), others)
+        return Futures.all(map.now().shards().stream()
+                        .filter(shard -> shard != home)
+                        .map(shard -> leaders.call(claimOf(shard)))
                         .toList())
-                .thenCompose(all -> ifStillRight(all, this::settle));
+                .thenCompose(others -> ifStillRight(join(atHome.get(0), others), this::settle));
     }
 
     private CompletableFuture<WriterFound> settle(List<NameHeld> all) {
@@ -85,18 +85,27 @@ final class NameOpening {
         }
         Life life = losses.lifeOf(all, bid);
         return gapsOf(life, all).thenCompose(gaps -> {
-            List<CompletableFuture<NameHeld>> settled = all.stream()
-                    .map(held -> settle(held, life, held.marks().shard() == home ? gaps : null))
-                    .toList();
-            return settled.stream().allMatch(answer -> answer.isDone() && !answer.isCompletedExceptionally())
-                    ? unlessOutbid(settled.stream().map(CompletableFuture::join).toList(), this::finish)
-                    : Futures.all(settled).thenCompose(now -> ifStillRight(now, this::finish));
+            NameHeld atHome = all.get(0);
+            if (has(atHome, life, gaps) && all.stream().skip(1).allMatch(held -> has(held, life, null))) {
+                return finish(all);
+            }
+            // The home shard comes last, since it keeps rivals waiting until then.
+            return Futures.all(all.stream().skip(1).map(held -> settle(held, life, null)).toList())
+                    .thenCompose(others -> unlessOutbid(join(atHome, others), settled -> settle(atHome, life, gaps)
+                            .thenCompose(last -> ifStillRight(join(last, others), this::finish))));
         });
     }
 
+    private static boolean has(NameHeld held, @Nullable Life life, @Nullable Gaps gaps) {
+        return Life.idOf(held.life()) == Life.idOf(life) && Objects.equals(held.gaps(), gaps);
+    }
+
+    private static List<NameHeld> join(NameHeld atHome, List<NameHeld> others) {
+        return Stream.concat(Stream.of(atHome), others.stream()).toList();
+    }
+
     private CompletableFuture<NameHeld> settle(NameHeld held, @Nullable Life life, @Nullable Gaps gaps) {
-        return Life.idOf(held.life()) == Life.idOf(life) && Objects.equals(held.gaps(), gaps)
-                ? completedFuture(held)
+        return has(held, life, gaps) ? completedFuture(held)
                 : leaders.call(new SettleName(claimOf(held.marks().shard()), life, gaps));
     }
 

@@ -129,6 +129,18 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         return update(puts).thenCompose(stamp -> afterEarlierBatches(request));
     }
 
+    /** Returns the bid that has the claim at home, unless its opening has settled the name. */
+    @Nullable
+    Bid unsettledBid() {
+        Claim held = claim();
+        if (held == null || !isHome() || !Life.existsIn(shard.registers().version())) {
+            return null;
+        }
+        boolean isSettled =
+                Life.idOf(held.life) != Life.NONE && held.bid.history() == (held.gaps == null ? 0 : held.gaps.history());
+        return isSettled ? null : held.bid;
+    }
+
     /** All who work on one bid come to the same life, so a late copy of this removes nothing that the epoch has saved. */
     CompletableFuture<NameHeld> settle(SettleName request) {
         Claim held = claim();

@@ -49,7 +49,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers clients' requests about named writers, on any node, by asking the shards. It keeps nothing. */
+/** Answers clients' requests about named writers, on any node, by asking the shards. */
 public final class WriterNames {
     /** Keeps names for their owners, also where no token is required. */
     public interface Reservations {
@@ -87,7 +87,12 @@ public final class WriterNames {
         context.dispatcher().serve(DropWriter.class, (link, drop) -> ifAllowed(link, drop.name(), () -> drop(drop)));
         context.dispatcher().serve(ListWriters.class, (link, list) -> list());
 
-        shards.serve(ClaimName.class, (shard, claim) -> in(shard, claim.name()).claim(claim));
+        OpeningTurns turns = new OpeningTurns(context.loop());
+        shards.serve(ClaimName.class, (shard, claim) -> {
+            WriterMarks marks = in(shard, claim.name());
+            turns.requireTurn(claim.bid(), marks.unsettledBid(), claim.name());
+            return marks.claim(claim);
+        });
         shards.serve(
                 SettleName.class,
                 (shard, settle) -> in(shard, settle.claim().name()).settle(settle));

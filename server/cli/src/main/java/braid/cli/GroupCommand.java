@@ -246,7 +246,8 @@ final class GroupCommand {
                                 new Resumed(false, stopped),
                                 "These groups may have processed changes that are lost:\n  "
                                         + String.join("\n  ", stopped)
-                                        + "\nNothing has changed. Check their copies, repeat any seek or drop that was lost, then add --force.");
+                                        + "\nNothing has changed. Check their copies, repeat any seek or drop that was lost, then add --force."
+                                        + "\nA source's repair deletes no row that Braid has lost. Empty a copy of a source's tables, and use 'braid group seek --to snapshot'.");
             }
         }
 

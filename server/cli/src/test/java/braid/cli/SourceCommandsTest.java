@@ -165,6 +165,7 @@ final class SourceCommandsTest extends SourceFixture {
         connect();
         cluster.awaitReady();
         await("the notice", () -> status().progress().problem().contains("Braid was restored"));
+        assertThat(shell.run("doctor").out()).contains("fill it from a snapshot");
         shell.run("source", "repair", "shop").succeeded();
         awaitEqual("orders");
     }

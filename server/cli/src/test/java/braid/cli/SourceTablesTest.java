@@ -2,6 +2,7 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
@@ -50,6 +51,44 @@ final class SourceTablesTest extends SourceFixture {
                 () -> jsonOf(read("shop.progress", Start.snapshot()).get(0))
                         .get("except")
                         .equals(json("[\"shop.public.visits\"]")));
+    }
+
+    @Test
+    void aSourceThatIsAddedAgainDeletesTheRowsOfWhatWasDroppedMeanwhile() throws Exception {
+        sql("""
+                create table events (id int primary key) partition by range (id);
+                create table events_1 partition of events for values from (0) to (10);
+                create table events_2 partition of events for values from (10) to (20);
+                create table gone (id int primary key); create table unselected (id int primary key);
+                insert into events select generate_series(0, 19); insert into gone values (1); insert into unselected values (1)""");
+        add().succeeded();
+        awaitEqual("events");
+        braid.await(braid.writer().put("shop.public.gone", "theirs", "{\"source\":{\"name\":\"other\"}}"));
+        braid.await(braid.admin().createTable("shop.team.notes", 1));
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        int earlierRecords = changes("shop.progress").size();
+        sql("drop table events_1; drop table gone");
+
+        add("--exclude", "public.unselected").succeeded();
+
+        awaitEqual("events");
+        await("the news", () -> news("public.gone").get("op").asText().equals("drop"));
+        assertThat(news("public.events_1").get("op").asText()).isEqualTo("drop");
+        assertThat(news("public.unselected").get("op").asText()).isEqualTo("define");
+        assertThat(rowsAfter(changes("shop.public.gone"))).containsOnlyKeys("theirs");
+        assertThat(rowsAfter(changes("shop.public.unselected"))).hasSize(1);
+        await("no exception", () -> jsonOf(read("shop.progress", Start.snapshot()).get(0)).get("except").isEmpty());
+        long lastDelete = Stream.of("shop.public.gone", "shop.public.events")
+                .flatMap(table -> changes(table).stream())
+                .filter(Change::isDelete)
+                .mapToLong(Change::stamp)
+                .max()
+                .orElseThrow();
+        assertThat(changes("shop.progress").stream()
+                        .skip(earlierRecords)
+                        .filter(record -> jsonOf(record).get("except").isEmpty()))
+                .isNotEmpty()
+                .allMatch(record -> record.stamp() > lastDelete);
     }
 
     @Test

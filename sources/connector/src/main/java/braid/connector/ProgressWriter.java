@@ -36,7 +36,7 @@ final class ProgressWriter {
     private final SourceSpec spec;
     private final TargetTables targets;
     private final Positions positions;
-    private final Set<String> withLaterNews = new HashSet<>();
+    private final Set<String> alsoIncomplete = new HashSet<>();
     private @Nullable CompletableFuture<Checkpoint> next;
     private long writtenThroughMicros;
     private boolean hasUnclosedChanges = true;
@@ -55,11 +55,11 @@ final class ProgressWriter {
 
     /** A record that is under way will follow this news, but is of a checkpoint that did not know of the migration. */
     void onNews(Table table) {
-        withLaterNews.add(TableNames.of(spec, table));
+        alsoIncomplete.add(TableNames.of(spec, table));
     }
 
     /** Begins to make a record of a checkpoint, unless one is under way or was just written. */
-    void prepare(Checkpoint checkpoint, CompletableFuture<?> saved) {
+    void prepare(Checkpoint checkpoint, Set<String> unswept, CompletableFuture<?> saved) {
         Feed table = table();
         long through = checkpoint.heardThroughMicros();
         if (next == null && through != 0 && Math.abs(through - writtenThroughMicros) >= APART_MICROS) {
@@ -67,7 +67,8 @@ final class ProgressWriter {
                     ? saved.thenCompose(done -> client.call(new Locate(table.id(), List.of(), Edge.LATEST)))
                     : saved;
             hasUnclosedChanges = false;
-            withLaterNews.clear();
+            alsoIncomplete.clear();
+            alsoIncomplete.addAll(unswept);
             next = closed.thenApply(done -> checkpoint);
         }
     }
@@ -104,7 +105,7 @@ final class ProgressWriter {
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table),
                         checkpoint.tables().values().stream().filter(checkpoint::awaitsRows))
                 .map(table -> TableNames.of(spec, table));
-        return Stream.concat(listed, withLaterNews.stream()).distinct().sorted();
+        return Stream.concat(listed, alsoIncomplete.stream()).distinct().sorted();
     }
 
     private Feed table() {

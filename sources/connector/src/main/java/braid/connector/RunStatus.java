@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -29,6 +30,7 @@ final class RunStatus {
     private final long startedMillis = System.currentTimeMillis();
     private SourceState state = SourceState.STARTING;
     private String problem = "";
+    private Set<String> unswept = Set.of();
     private @Nullable Capture capture;
     private @Nullable Checkpoint checkpoint;
     private long savedAtNanos = System.nanoTime() - SLOT_LOOKS_APART.toNanos();
@@ -56,7 +58,8 @@ final class RunStatus {
         capture = started;
     }
 
-    synchronized void onSaved(Checkpoint saved) {
+    synchronized void onSaved(Checkpoint saved, Set<String> withLeftovers) {
+        unswept = withLeftovers;
         checkpoint = saved;
         if (capture != null) {
             state = SourceState.RUNNING;
@@ -139,7 +142,7 @@ final class RunStatus {
     private List<SourceTable> tablesIn(Checkpoint latest) {
         List<SourceTable> tables = new ArrayList<>();
         for (Table table : latest.tables().values()) {
-            TableState how = latest.awaitsCopy(table) ? TableState.COPYING : TableState.LIVE;
+            TableState how = latest.awaitsCopy(table) || unswept.contains(TableNames.of(spec, table)) ? TableState.COPYING : TableState.LIVE;
             String failure = latest.doubts().failedCopies().getOrDefault(table.id(), "");
             tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, failure));
         }

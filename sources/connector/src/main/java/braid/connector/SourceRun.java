@@ -33,6 +33,9 @@ final class SourceRun implements Connector.Run {
     private static final Duration RETRY = Duration.ofSeconds(1);
     private static final Duration RETRY_AFTER_A_MOVE = Duration.ofMillis(20);
 
+    private static final String AFTER_LOSS = "Braid was restored, or recovered by force. A repair cannot delete a row that Braid"
+            + " has lost, so empty each copy that may have one, and fill it from a snapshot.";
+
     private final Source source;
     private final SourceSpec spec;
     private final boolean afterLoss;
@@ -124,14 +127,14 @@ final class SourceRun implements Connector.Run {
     }
 
     private void doAsWished(BraidClient client) throws SQLException, InterruptedException {
-        String writerName = spec.tableNamed(spec.name());
+        String writerName = spec.writerName();
         if (source.wish() == Source.Wish.DROP) {
             Capture.drop(configOf(spec, SourceConfig.LAST_EPOCH));
             client.await(client.namedWriters().drop(writerName));
             status.set(SourceState.DROPPED, "");
             return;
         }
-        try (NamedWriter writer = client.namedWriter(writerName)) {
+        try (NamedWriter writer = open(client)) {
             TableSink sink = new TableSink(client, writer, source, shared, status::onSaved);
             sink.load().ifPresent(status::onLoaded);
             if (source.wish() == Source.Wish.PAUSE) {
@@ -142,10 +145,23 @@ final class SourceRun implements Connector.Run {
         }
     }
 
+    /** Marks above a new generation, as another program could leave under release 0.7.0, would hide all that follows a repair. */
+    private NamedWriter open(BraidClient client) {
+        NamedWriter writer = client.namedWriter(spec.writerName());
+        if (afterLoss
+                || Positions.decode(writer.highestPosition()).generation() < writer.epoch()
+                || TableSink.hasBegun(writer, source)) {
+            return writer;
+        }
+        writer.close();
+        client.await(client.namedWriters().drop(spec.writerName()));
+        return client.namedWriter(spec.writerName());
+    }
+
     private void capture(TableSink sink, NamedWriter writer) throws SQLException, InterruptedException {
         SourceConfig config = configOf(spec, writer.epoch());
         if (afterLoss || (sink.hasBegun() && writer.hasLostHistory())) {
-            throw SourceException.historyLost("Braid was restored, or recovered by force.");
+            throw SourceException.historyLost(AFTER_LOSS);
         }
         if (!sink.hasBegun()) {
             Capture.begin(config, sink, writer.epoch());

@@ -20,7 +20,8 @@ import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A checkpoint as the state of a named writer: the source's identity and beginning, and two parts of compressed JSON. The
+ * A checkpoint as the state of a named writer: the source's identity and beginning, two parts of compressed JSON, and whether its
+ * {@link Leftovers} are gone, which release 0.7.0 neither writes nor reads. The
  * tables' definitions are most of it and seldom change, so they are compressed only when they do.
  */
 final class StateFormat {
@@ -28,7 +29,7 @@ final class StateFormat {
     private static final int MOST_CHANGING_BYTES = 128 << 10;
 
     /** {@code targets} has for each table the identity of the one in Braid that its rows went to. */
-    record State(long beginning, Checkpoint checkpoint, Map<String, Long> targets) {}
+    record State(long beginning, Checkpoint checkpoint, Map<String, Long> targets, boolean isSwept) {}
 
     private record Definitions(Map<String, Table> tables, Map<String, Long> targets) {}
 
@@ -36,7 +37,7 @@ final class StateFormat {
     private Bytes lastDefinitions = Bytes.EMPTY;
 
     @SuppressWarnings("ReferenceEquality") // A capture keeps the object until a definition changes.
-    Bytes write(long identity, long beginning, Checkpoint checkpoint, ToLongFunction<Table> targetOf) {
+    Bytes write(long identity, long beginning, Checkpoint checkpoint, ToLongFunction<Table> targetOf, boolean isSwept) {
         if (checkpoint.tables() != lastTables) {
             lastTables = checkpoint.tables();
             lastDefinitions = compress(new Definitions(
@@ -50,6 +51,7 @@ final class StateFormat {
         out.writeSigned(beginning);
         out.writeSized(lastDefinitions);
         out.writeSized(changing.length() <= MOST_CHANGING_BYTES ? changing : compress(rest.withCopiesForRereads()));
+        out.writeSigned(isSwept ? 1 : 0);
         return out.view();
     }
 
@@ -62,7 +64,8 @@ final class StateFormat {
         long beginning = in.readSigned();
         Definitions definitions = expand(in.readSized(), Definitions.class);
         Checkpoint rest = expand(in.readSized(), Checkpoint.class);
-        return Optional.of(new State(beginning, rest.withTables(definitions.tables), definitions.targets));
+        boolean isSwept = in.hasRemaining() && in.readSigned() != 0;
+        return Optional.of(new State(beginning, rest.withTables(definitions.tables), definitions.targets, isSwept));
     }
 
     private static Bytes compress(Object value) {

@@ -40,10 +40,15 @@ final class SweepScout {
     boolean hasLooked(Sweep sweep, String target) {
         Look look = byTable.get(sweep.table().id());
         if (look == null || !look.olderThan.equals(sweep.olderThan())) {
-            look = new Look(sweep.olderThan(), writer.flush().thenApplyAsync(saved -> hasRows(sweep, target), thread));
+            look = new Look(sweep.olderThan(), lookFor(sweep.in(target)));
             byTable.put(sweep.table().id(), look);
         }
         return look.foundRows.isDone();
+    }
+
+    /** Finds out whether there are any such rows, once all changes so far are saved. */
+    CompletableFuture<Boolean> lookFor(StoredRows rows) {
+        return writer.flush().thenApplyAsync(saved -> exist(rows), thread);
     }
 
     /** After a look that failed, the sweep itself meets the failure or succeeds. */
@@ -54,10 +59,10 @@ final class SweepScout {
                 && !look.foundRows.exceptionally(failure -> true).getNow(true);
     }
 
-    private boolean hasRows(Sweep sweep, String target) {
+    private boolean exist(StoredRows rows) {
         AtomicBoolean found = new AtomicBoolean();
         try {
-            sweep.scan(client, target, key -> found.set(true));
+            rows.scan(client, (key, row) -> found.set(true));
         } catch (InterruptedException e) {
             throw new CompletionException(e);
         }

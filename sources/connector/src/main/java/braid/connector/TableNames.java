@@ -28,6 +28,16 @@ final class TableNames {
                 + Token.hashOf(String.join("\0", parts)).substring(0, HASH_CHARS);
     }
 
+    /** Returns whether a table in Braid is named as those of a database's tables are. */
+    static boolean mayHaveRows(SourceSpec spec, String name) {
+        return name.startsWith(spec.tableNamed("")) && rootIn(spec, name).contains(".");
+    }
+
+    /** Returns the schema and name of the table that such a one was made for, unless they had to be changed. */
+    static String rootIn(SourceSpec spec, String name) {
+        return name.substring(spec.tableNamed("").length());
+    }
+
     static String ofNews(SourceSpec spec) {
         return spec.tableNamed("tables");
     }

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Writes a capture's changes to tables, and keeps its checkpoint as the named writer's. It lasts for one epoch. */
 final class TableSink implements ChangeSink {
@@ -31,12 +33,13 @@ final class TableSink implements ChangeSink {
     private final SourceSpec spec;
     private final SharedBySources shared;
     private final UnsavedWrites unsaved;
-    private final Consumer<Checkpoint> onSaved;
+    private final BiConsumer<Checkpoint, Set<String>> onSaved;
     private final TargetTables targets;
     private final Positions positions;
     private final StateFormat format = new StateFormat();
     private final ProgressWriter progress;
     private final SweepScout scout;
+    private final Leftovers leftovers;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
     private Optional<Checkpoint> latest;
     private boolean hasBegun;
@@ -46,7 +49,7 @@ final class TableSink implements ChangeSink {
             NamedWriter writer,
             Source source,
             SharedBySources shared,
-            Consumer<Checkpoint> onSaved) {
+            BiConsumer<Checkpoint, Set<String>> onSaved) {
         this.client = client;
         this.writer = writer;
         this.source = source;
@@ -58,13 +61,24 @@ final class TableSink implements ChangeSink {
         this.positions = new Positions(writer.epoch());
         this.scout = new SweepScout(client, writer, spec.name());
         this.progress = new ProgressWriter(client, writer, spec, targets, positions);
-        Optional<StateFormat.State> stored =
-                writer.lastCheckpoint().flatMap(checkpoint -> StateFormat.read(checkpoint.state(), source.identity()));
-        hasBegun = stored.filter(
-                        state -> state.beginning() == source.beginning().ticket())
-                .isPresent();
+        Optional<StateFormat.State> stored = stateIn(writer, source);
+ hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
+        boolean isSwept = hasBegun && stored.orElseThrow().isSwept();
+        leftovers = new Leftovers(client, writer, spec, positions, isSwept ? Stream.empty() : targets.names());
         latest = stored.map(state ->
                 state.checkpoint().suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
+    }
+
+    static boolean hasBegun(NamedWriter writer, Source source) {
+        return stateIn(writer, source).filter(state -> isPresent(state, source)).isPresent();
+    }
+
+    private static Optional<StateFormat.State> stateIn(NamedWriter writer, Source source) {
+        return writer.lastCheckpoint().flatMap(checkpoint -> StateFormat.read(checkpoint.state(), source.identity()));
+    }
+
+    private static boolean isPresent(StateFormat.State state, Source source) {
+        return state.beginning() == source.beginning().ticket();
     }
 
     /** Returns whether the checkpoint is of the source's present history. */
@@ -122,10 +136,12 @@ final class TableSink implements ChangeSink {
         latest = Optional.of(checkpoint);
         hasBegun = true;
         progress.writeIfReady();
+        sweepLeftovers(checkpoint);
+        Set<String> unswept = leftovers.pending();
         Bytes state = format.write(
-                source.identity(), source.beginning().ticket(), checkpoint, table -> targets.identityOf(nameOf(table)));
-        CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint));
-        progress.prepare(checkpoint, saved);
+                source.identity(), source.beginning().ticket(), checkpoint, table -> targets.identityOf(nameOf(table)), unswept.isEmpty());
+        CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint, unswept));
+        progress.prepare(checkpoint, unswept, saved);
         return saved;
     }
 
@@ -144,7 +160,17 @@ final class TableSink implements ChangeSink {
         String table = nameOf(cause.definition());
         List<Header> header = headerOf(cause);
         Position at = cause.position();
-        sweep.scan(client, table, key -> writer.write(table, key, null, header, positions.nextAfter(at)));
+        sweep.in(table).scan(client, (key, row) -> writer.write(table, key, null, header, positions.nextAfter(at)));
+    }
+
+    private void sweepLeftovers(Checkpoint checkpoint) {
+        try {
+            if (leftovers.sweepSome(checkpoint)) {
+                progress.onChange();
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void tell(CapturedChange news) {

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.stream.Stream;
 import braid.client.BraidClient;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -26,6 +27,10 @@ final class TargetTables {
     long identityOf(String name) {
         Feed table = known.get(name);
         return table == null ? 0 : table.identity();
+    }
+
+    Stream<String> names() {
+        return known.values().stream().filter(Feed::isTable).map(Feed::name);
     }
 
     /** Another source may be making the same table, or an earlier run may have ended half way. */

@@ -56,7 +56,7 @@ public record SourceConfig(
     }
 
     /** Returns the test of a table, by its own name and those of all tables that it is a partition of. */
-    Predicate<List<String>> selection() {
+    public Predicate<List<String>> selection() {
         Predicate<String> wanted = anyOf(tables);
         Predicate<String> unwanted = anyOf(excluded);
         return names -> names.stream().anyMatch(wanted) && names.stream().noneMatch(unwanted);

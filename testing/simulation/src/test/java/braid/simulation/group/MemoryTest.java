@@ -3,7 +3,6 @@ package braid.simulation.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import braid.group.CoordinatorProtocol;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
@@ -93,7 +92,7 @@ class MemoryTest {
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         rig.world.await(groups.checkpoints("grown", "narrow", Start.earliest()));
         restartWith(SMALL_HEAP);
-        resizeUnchecked();
+        resizeWithoutRoom();
 
         assertThat(rig.world.await(groups.show("grown")).streams()).hasSize(48);
         rig.world.await(groups.drop("grown"));
@@ -123,7 +122,7 @@ class MemoryTest {
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         List<String> names = IntStream.range(0, 500).mapToObj(i -> "grown" + i).toList();
         names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
-        resizeUnchecked();
+        resizeWithoutRoom();
         names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
 
         rig.world.await(write(stored, 100_000));
@@ -136,7 +135,7 @@ class MemoryTest {
         GroupOptions options = GroupOptions.of("grown", "narrow").startingAt(Start.earliest());
         GroupWorker worker = rig.world.await(rig.client.joinAsync(options));
         restartWith(8 << 20);
-        resizeUnchecked();
+        resizeWithoutRoom();
         rig.runFor(30_000);
 
         assertThatThrownBy(() -> {
@@ -204,14 +203,14 @@ class MemoryTest {
         assertThat(Collections.max(askedAt.values())).isLessThan(20);
     }
 
-    /** As when the nodes that have the groups do not answer the question for room. */
-    private void resizeUnchecked() {
-        rig.world.network().intercept((from, to, envelope, wire) -> {
-            if (!(envelope.message() instanceof CoordinatorProtocol.RequireRoomForStreams)) {
-                wire.accept(envelope, 0);
-            }
-        });
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+    /** Resizes a feed whose groups lose their room just after the resize has been admitted. */
+    private void resizeWithoutRoom() {
+        long heapBytes = rig.host(0).heapBytes();
+        IntStream.range(0, 3).forEach(node -> rig.host(node).setHeapBytes(1L << 30));
+        var resize = rig.client.admin().resize("narrow", 48);
+        rig.world.runUntil(rig::hasProposal);
+        IntStream.range(0, 3).forEach(node -> rig.host(node).setHeapBytes(heapBytes));
+        rig.world.await(resize);
     }
 
     private void restartWith(long heapBytes) {

@@ -3,6 +3,7 @@ package braid.simulation.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import braid.catalog.Schema;
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
 import braid.group.GroupRouter;
@@ -193,5 +194,10 @@ final class Rig {
         written.computeIfAbsent(key, unused -> new ArrayList<>()).add(write);
         writtenAt.add(world.nowMicros());
         var unused = client.writer().put("orders", key, "" + write);
+    }
+
+    /** Returns whether a feed's next layout is on record, and not in force yet. */
+    boolean hasProposal() {
+        return Arrays.stream(nodes).anyMatch(node -> !node.context().catalog().all(Schema.PROPOSAL, "").isEmpty());
     }
 }

@@ -172,6 +172,18 @@ class NamedWritersTest extends Story {
     }
 
     @Test
+    void rivalsThatOpenANewNameAtOnceAllGetAnEpoch() {
+        start(3, 3, 20, 1);
+        cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(40)));
+
+        List<NamedWriter> all = world.await(Futures.all(IntStream.range(0, 4)
+                .mapToObj(i -> cluster.client(cluster.newHost("rival")).openNamedWriter("outbox"))
+                .toList()));
+
+        assertThat(all).extracting(NamedWriter::epoch).doesNotHaveDuplicates();
+    }
+
+    @Test
     void lateCopiesOfAnOpeningAndOfACheckpointDoNothing() {
         start(3, 3, 20, 1);
         NamedWriter first = open();

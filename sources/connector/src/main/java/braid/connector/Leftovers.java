@@ -1,0 +1,183 @@
+package braid.connector;
+
+import braid.client.BraidClient;
+import braid.client.NamedWriter;
+import braid.connector.StoredRows.Row;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Header;
+import braid.postgres.Checkpoint;
+import braid.postgres.Position;
+import braid.postgres.SourceConfig;
+import braid.postgres.Table;
+import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * After an add or a repair, deletes the rows that earlier generations wrote for tables and partitions that the database no longer has.
+ * No checkpoint need know of those, so it goes by the tables in Braid. Each other table's copy sweeps its own rows. Tables that the
+ * source does not select keep theirs.
+ */
+final class Leftovers {
+    private static final Set<ErrorCode> NO_SNAPSHOTS =
+            Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND);
+
+    private record Look(StoredRows rows, boolean isCaptured, CompletableFuture<Boolean> foundAny) {}
+
+    private final BraidClient client;
+    private final NamedWriter writer;
+    private final SourceSpec spec;
+    private final SourceConfig config;
+    private final Predicate<List<String>> selection;
+    private final Positions positions;
+    private final SweepScout scout;
+    private final Set<String> pending = new TreeSet<>();
+    private final Map<String, Look> looks = new HashMap<>();
+
+    /** The schema and name of each table whose rows were deleted. */
+    private final Set<List<String>> gone = new HashSet<>();
+
+    /** Takes the names of the tables in Braid that may have such rows. */
+    Leftovers(BraidClient client, NamedWriter writer, SourceSpec spec, Positions positions, Stream<String> tables) {
+        this.client = client;
+        this.writer = writer;
+        this.spec = spec;
+        this.config = PostgresConnector.configOf(spec, writer.epoch());
+        this.selection = config.selection();
+        this.positions = positions;
+        this.scout = new SweepScout(client, writer, spec.name());
+        tables.filter(name -> TableNames.mayHaveRows(spec, name) || name.equals(TableNames.ofNews(spec)))
+                .forEach(pending::add);
+    }
+
+    /** Returns the tables in Braid that may still have some. */
+    Set<String> pending() {
+        return Set.copyOf(pending);
+    }
+
+    /** Goes on as far as the looks in the background have come, just before a checkpoint is saved. Returns whether it wrote anything. */
+    boolean sweepSome(Checkpoint checkpoint) throws InterruptedException {
+        // The checkpoint's commit ends at its LSN, and the next commit can begin there.
+        Position at = new Position(checkpoint.generation(), checkpoint.lsn() - 1, 0);
+        if (pending.isEmpty()
+                || checkpoint.heardThroughMicros() == 0 // No survey has said yet which tables there are.
+                || at.compareTo(Positions.decode(writer.highestPosition())) < 0) {
+            return false;
+        }
+        if (looks.size() < pending.size()) {
+            beginLooks(checkpoint);
+        }
+        boolean wrote = false;
+        for (Look look : List.copyOf(looks.values())) {
+            if (look.foundAny.isDone()) {
+                if (look.foundAny.exceptionally(failure -> look.isCaptured || !hasNoSnapshots(failure)).join()) {
+                    sweep(look.rows, checkpoint, at);
+                    wrote = true;
+                }
+                looks.remove(look.rows.target());
+                pending.remove(look.rows.target());
+            }
+        }
+        return wrote;
+    }
+
+    /** A table waits for its copies, which write the rows that have only moved to another partition. The news come last. */
+    private void beginLooks(Checkpoint checkpoint) {
+        List<Table> all = Stream.concat(
+                        checkpoint.tables().values().stream(),
+                        checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
+                .toList();
+        Map<String, List<Table>> byTarget = all.stream().collect(Collectors.groupingBy(table -> TableNames.of(spec, table)));
+        for (String target : pending) {
+            boolean isNews = target.equals(TableNames.ofNews(spec));
+            List<Table> known = isNews ? all : byTarget.getOrDefault(target, List.of());
+            boolean waits = isNews
+                    ? pending.size() > 1
+                    : known.stream().anyMatch(table -> checkpoint.copies().containsKey(table.id()));
+            if (!waits && !looks.containsKey(target)) {
+                StoredRows rows = leftIn(target, known, checkpoint.generation());
+                looks.put(target, new Look(rows, !known.isEmpty(), scout.lookFor(rows)));
+            }
+        }
+    }
+
+    private StoredRows leftIn(String target, List<Table> known, long generation) {
+        Set<List<String>> present = known.stream()
+                .map(table -> List.of(table.schema(), table.name()))
+                .collect(Collectors.toSet());
+        Predicate<Row> isSelected;
+        if (target.equals(TableNames.ofNews(spec))) {
+            Set<List<String>> deleted = Set.copyOf(gone);
+            isSelected = row -> !row.op().equals("drop")
+                    && (deleted.contains(nameOf(row)) || (isOfThisDatabase(row) && selects(row, row.schema() + "." + row.table())));
+        } else if (known.isEmpty()) {
+            isSelected = row -> isOfThisDatabase(row) && selects(row, TableNames.rootIn(spec, target));
+        } else {
+            isSelected = row -> selects(row, String.join(".", known.get(0).root()));
+        }
+        return new StoredRows(
+                spec.name(),
+                target,
+                row -> !row.isOfGeneration(generation) && !present.contains(nameOf(row)) && isSelected.test(row));
+    }
+
+    private void sweep(StoredRows rows, Checkpoint checkpoint, Position at) throws InterruptedException {
+        client.await(writer.flush());
+        boolean isNews = rows.target().equals(TableNames.ofNews(spec));
+        rows.scan(client, (key, row) -> {
+            Bytes drop = dropOf(row, checkpoint, at);
+            gone.add(nameOf(row));
+            writer.write(
+                    rows.target(),
+                    key,
+                    isNews ? drop : null,
+                    isNews ? List.of() : List.of(new Header(TableSink.DELETE_HEADER, drop)),
+                    positions.nextAfter(at));
+        });
+    }
+
+    /** Returns what the capture would have said, had it seen the table go. */
+    private Bytes dropOf(Row row, Checkpoint checkpoint, Position at) {
+        ObjectNode drop = Json.object().put("op", "drop");
+        drop.putObject("source")
+                .put("connector", "postgresql")
+                .put("name", spec.name())
+                .put("db", config.url().database())
+                .put("schema", row.schema())
+                .put("table", row.table())
+                .put("txId", 0)
+                .put("lsn", at.lsn())
+                .put("ts_ms", checkpoint.commitMicros() / 1000)
+                .put("ts_us", checkpoint.commitMicros())
+                .put("position", at.toString());
+        return Json.write(drop);
+    }
+
+    private boolean selects(Row row, String root) {
+        return selection.test(List.of(row.schema() + "." + row.table(), root));
+    }
+
+    private boolean isOfThisDatabase(Row row) {
+        return row.db().equals(config.url().database());
+    }
+
+    private static List<String> nameOf(Row row) {
+        return List.of(row.schema(), row.table());
+    }
+
+    /** Anybody may have made a table with the source's prefix. */
+    private static boolean hasNoSnapshots(Throwable failure) {
+        return NO_SNAPSHOTS.stream().anyMatch(code -> Futures.isRefusal(failure, code));
+    }
+}
