@@ -1,7 +1,6 @@
 package braid.group;
 
 import braid.link.LinkProtocol.Done;
-import braid.wire.Since;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.PartitionSet;
@@ -13,6 +12,7 @@ import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.ToGroup;
 import braid.shard.ShardProtocol.Stretch;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;

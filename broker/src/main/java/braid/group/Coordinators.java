@@ -1,11 +1,10 @@
 package braid.group;
 
-import java.util.concurrent.CompletableFuture;
-import braid.link.LinkProtocol.Done;
-import braid.group.CoordinatorProtocol.RequireRoomForStreams;
 import braid.catalog.ByFeed;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.group.CoordinatorProtocol.RequireRoomForStreams;
+import braid.link.LinkProtocol.Done;
 import braid.model.Feed;
 import braid.model.ShardMap;
 import braid.peer.NodeContext;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -30,14 +30,16 @@ final class ResizeForecast {
                 Bytes value = requireNonNull(register.value());
                 GroupRecordSummary group = Records.decode(GroupRecordSummary.class, value);
                 int seats = group.seats().size();
-                int then = seats == 0 ? 0 : Math.max(seats, streamsOf(group.feed().id(), resize, catalog));
+                int then =
+                        seats == 0 ? 0 : Math.max(seats, streamsOf(group.feed().id(), resize, catalog));
                 long bytes = value.length() + (then == seats ? 0 : (then - seats) * bytesOfASeat(register, seats));
                 stored += bytes + register.key().length() + RegisterRoom.OVERHEAD_BYTES;
                 weight += GroupRoom.weightOf(bytes, then).all();
                 grows |= then > seats && group.feed().id() == resize.feed();
             }
             if (grows && stored > RegisterRoom.quotaOfGroups()) {
-                throw refusal(resize, "the %d MiB of shard %d".formatted(RegisterRoom.quotaOfGroups() >> 20, shard.id()));
+                throw refusal(
+                        resize, "the %d MiB of shard %d".formatted(RegisterRoom.quotaOfGroups() >> 20, shard.id()));
             }
             anyGrows |= grows;
         }
@@ -58,7 +60,8 @@ final class ResizeForecast {
     }
 
     private static long bytesOfASeat(Register register, int seats) {
-        int without = Records.encode(GroupRecord.class, GroupRecordSummary.decode(register)).length();
+        int without = Records.encode(GroupRecord.class, GroupRecordSummary.decode(register))
+                .length();
         return (requireNonNull(register.value()).length() - without + seats - 1) / seats;
     }
 

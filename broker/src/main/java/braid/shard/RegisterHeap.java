@@ -54,7 +54,8 @@ final class RegisterHeap {
         }
         growth.forEach((kind, bytes) -> underWay.merge(kind, bytes, Long::sum));
         return commit.get()
-                .whenComplete((stamp, failure) -> growth.forEach((kind, bytes) -> underWay.merge(kind, -bytes, Long::sum)));
+                .whenComplete(
+                        (stamp, failure) -> growth.forEach((kind, bytes) -> underWay.merge(kind, -bytes, Long::sum)));
     }
 
     private static Map<Kind, Long> growthOf(Shard shard, List<Put> puts) {
@@ -65,7 +66,8 @@ final class RegisterHeap {
                 continue;
             }
             Registers.Register present = shard.registers().get(put.key());
-            boolean isSlight = put.value().length() <= SMALL_STATE_BYTES && (present != null || kind == Kind.WRITER_STATES);
+            boolean isSlight =
+                    put.value().length() <= SMALL_STATE_BYTES && (present != null || kind == Kind.WRITER_STATES);
             long more = RegisterRoom.weightOf(put.key(), put.value())
                     - RegisterRoom.weightOf(put.key(), present == null ? null : present.value());
             if (!isSlight && more > 0) {
@@ -90,7 +92,8 @@ final class RegisterHeap {
                             .formatted(heap >> 20, room >> 10, kind.description));
         }
         return then + LEADERS * underWay.getOrDefault(kind, 0L) > room
-                ? new BraidException(ErrorCode.OVERLOADED, "Other updates may take the room that is left.", RETRY_MILLIS)
+                ? new BraidException(
+                        ErrorCode.OVERLOADED, "Other updates may take the room that is left.", RETRY_MILLIS)
                 : null;
     }
 

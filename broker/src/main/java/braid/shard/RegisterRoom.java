@@ -99,8 +99,8 @@ public final class RegisterRoom {
         sharedBytes += values + (long) keys * key.length();
         Kind kind = Kind.of(key);
         if (keys != 0) {
- counts.merge(kind, keys, Integer::sum);
-}
+            counts.merge(kind, keys, Integer::sum);
+        }
         bytes.merge(
                 kind,
                 keys == 0 ? values : values + (long) keys * Bytes.utf8(key).length(),

@@ -696,9 +696,7 @@ public final class Shard implements StateMachine {
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(
-                        context.host()
-                                .worker("checkpoint")
-                                .submit(() -> Encoded.of(toSave.apply(manifest))),
+                        context.host().worker("checkpoint").submit(() -> Encoded.of(toSave.apply(manifest))),
                         encoded -> {
                             registers.moveInto(encoded.largeRegisters);
                             checkpoint(last, manifest, encoded.state);

@@ -2,7 +2,6 @@ package braid.protocol;
 
 import static braid.protocol.Arguments.require;
 
-import java.util.Collections;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -15,6 +14,7 @@ import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +81,10 @@ public final class NamedWriterProtocol implements Vocabulary.Protocol {
         }
 
         private static BraidException refusal(List<Gap> all, Gap met, Bytes position) {
-            Bytes after = Collections.min(all.stream().map(gap -> gap.kept.own()).toList(), NamedWriterProtocol::compare);
-            Bytes through = Collections.max(all.stream().map(gap -> gap.had.position).toList(), NamedWriterProtocol::compare);
+            Bytes after =
+                    Collections.min(all.stream().map(gap -> gap.kept.own()).toList(), NamedWriterProtocol::compare);
+            Bytes through =
+                    Collections.max(all.stream().map(gap -> gap.had.position).toList(), NamedWriterProtocol::compare);
             return new BraidException(
                     ErrorCode.NOT_FOUND,
                     ("The change at position %s may have been lost with shard %d, which had passed its partitions on by then."

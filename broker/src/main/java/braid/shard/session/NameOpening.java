@@ -90,9 +90,14 @@ final class NameOpening {
                 return finish(all);
             }
             // The home shard comes last, since it keeps rivals waiting until then.
-            return Futures.all(all.stream().skip(1).map(held -> settle(held, life, null)).toList())
-                    .thenCompose(others -> unlessOutbid(join(atHome, others), settled -> settle(atHome, life, gaps)
-                            .thenCompose(last -> ifStillRight(join(last, others), this::finish))));
+            return Futures.all(all.stream()
+                            .skip(1)
+                            .map(held -> settle(held, life, null))
+                            .toList())
+                    .thenCompose(others -> unlessOutbid(
+                            join(atHome, others),
+                            settled -> settle(atHome, life, gaps)
+                                    .thenCompose(last -> ifStillRight(join(last, others), this::finish))));
         });
     }
 
@@ -105,7 +110,8 @@ final class NameOpening {
     }
 
     private CompletableFuture<NameHeld> settle(NameHeld held, @Nullable Life life, @Nullable Gaps gaps) {
-        return has(held, life, gaps) ? completedFuture(held)
+        return has(held, life, gaps)
+                ? completedFuture(held)
                 : leaders.call(new SettleName(claimOf(held.marks().shard()), life, gaps));
     }
 

@@ -3,7 +3,6 @@ package braid.shard.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.shard.RegisterRoom.Limit;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -18,6 +17,7 @@ import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.RegisterRoom.Limit;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -136,8 +136,8 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         if (held == null || !isHome() || !Life.existsIn(shard.registers().version())) {
             return null;
         }
-        boolean isSettled =
-                Life.idOf(held.life) != Life.NONE && held.bid.history() == (held.gaps == null ? 0 : held.gaps.history());
+        boolean isSettled = Life.idOf(held.life) != Life.NONE
+                && held.bid.history() == (held.gaps == null ? 0 : held.gaps.history());
         return isSettled ? null : held.bid;
     }
 

@@ -3,7 +3,6 @@ package braid.shard.session;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
-import braid.shard.RegisterRoom.Limit;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.Link;
@@ -27,6 +26,7 @@ import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.NamedWriterProtocol.WriterList;
+import braid.shard.RegisterRoom.Limit;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.Shards;
@@ -101,8 +101,9 @@ public final class WriterNames {
         shards.serve(ReadName.class, (shard, read) -> in(shard, read.name()).resume(read.epoch()));
         shards.serve(
                 StoreCheckpoint.class,
-                (shard, store) ->
-                        in(shard, store.request().name()).save(store.request(), limitOf(store.request().name())).thenApply(stamp -> new Done()));
+                (shard, store) -> in(shard, store.request().name())
+                        .save(store.request(), limitOf(store.request().name()))
+                        .thenApply(stamp -> new Done()));
         shards.serve(
                 ReleaseName.class,
                 (shard, release) -> in(shard, release.name())
@@ -130,9 +131,7 @@ public final class WriterNames {
                         name,
                         nonce,
                         false,
-                        open -> catalog.refresh()
-                                .thenCompose(fresh ->
-                                        ifAllowed(NOBODY, name, () -> open(open))))
+                        open -> catalog.refresh().thenCompose(fresh -> ifAllowed(NOBODY, name, () -> open(open))))
                 .thenCompose(found -> drop(new DropWriter(name, found.epoch())));
     }
 

@@ -4,16 +4,13 @@ import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.model.Limits;
-import java.util.stream.IntStream;
 import braid.catalog.AdoptedVersion;
-import braid.wire.NeededVersion;
-import braid.group.CoordinatorProtocol.RequireRoomForStreams;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
 import braid.catalog.Schema.Proposal;
+import braid.group.CoordinatorProtocol.RequireRoomForStreams;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
@@ -23,6 +20,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.Limits;
 import braid.model.Owners;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
@@ -35,6 +33,7 @@ import braid.reshape.Transition;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.Stamped;
+import braid.wire.NeededVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -45,6 +44,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -135,7 +135,9 @@ public final class LayoutChanger {
 
     /** Asks the usual leader of each shard that has groups. One that does not answer holds up no resize. */
     private CompletableFuture<?> requireRoomForGroups(Feed feed, Shape shape) {
-        if (!(shape instanceof Shape.Resize resize) || resize.streams() <= feed.streams() || resize.streams() > Limits.STREAMS) {
+        if (!(shape instanceof Shape.Resize resize)
+                || resize.streams() <= feed.streams()
+                || resize.streams() > Limits.STREAMS) {
             return completedFuture(null);
         }
         RequireRoomForStreams check = new RequireRoomForStreams(feed.id(), resize.streams());
@@ -154,7 +156,8 @@ public final class LayoutChanger {
 
     private CompletableFuture<Done> requireRoomOn(int node, RequireRoomForStreams check) {
         CompletableFuture<Done> answer = context.peers().call(node, check);
-        CompletableFuture<Boolean> isFull = answer.handle((done, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.TOO_LARGE));
+        CompletableFuture<Boolean> isFull =
+                answer.handle((done, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.TOO_LARGE));
         return Futures.within(context.loop(), ROOM_MICROS, isFull, false)
                 .thenCompose(full -> full ? answer : completedFuture(new Done()));
     }

@@ -2,7 +2,6 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
@@ -15,6 +14,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,7 +77,11 @@ final class SourceTablesTest extends SourceFixture {
         assertThat(news("public.unselected").get("op").asText()).isEqualTo("define");
         assertThat(rowsAfter(changes("shop.public.gone"))).containsOnlyKeys("theirs");
         assertThat(rowsAfter(changes("shop.public.unselected"))).hasSize(1);
-        await("no exception", () -> jsonOf(read("shop.progress", Start.snapshot()).get(0)).get("except").isEmpty());
+        await(
+                "no exception",
+                () -> jsonOf(read("shop.progress", Start.snapshot()).get(0))
+                        .get("except")
+                        .isEmpty());
         long lastDelete = Stream.of("shop.public.gone", "shop.public.events")
                 .flatMap(table -> changes(table).stream())
                 .filter(Change::isDelete)

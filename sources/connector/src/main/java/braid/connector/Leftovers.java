@@ -81,7 +81,9 @@ final class Leftovers {
         boolean wrote = false;
         for (Look look : List.copyOf(looks.values())) {
             if (look.foundAny.isDone()) {
-                if (look.foundAny.exceptionally(failure -> look.isCaptured || !hasNoSnapshots(failure)).join()) {
+                if (look.foundAny
+                        .exceptionally(failure -> look.isCaptured || !hasNoSnapshots(failure))
+                        .join()) {
                     sweep(look.rows, checkpoint, at);
                     wrote = true;
                 }
@@ -98,7 +100,8 @@ final class Leftovers {
                         checkpoint.tables().values().stream(),
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
                 .toList();
-        Map<String, List<Table>> byTarget = all.stream().collect(Collectors.groupingBy(table -> TableNames.of(spec, table)));
+        Map<String, List<Table>> byTarget =
+                all.stream().collect(Collectors.groupingBy(table -> TableNames.of(spec, table)));
         for (String target : pending) {
             boolean isNews = target.equals(TableNames.ofNews(spec));
             List<Table> known = isNews ? all : byTarget.getOrDefault(target, List.of());
@@ -120,7 +123,8 @@ final class Leftovers {
         if (target.equals(TableNames.ofNews(spec))) {
             Set<List<String>> deleted = Set.copyOf(gone);
             isSelected = row -> !row.op().equals("drop")
-                    && (deleted.contains(nameOf(row)) || (isOfThisDatabase(row) && selects(row, row.schema() + "." + row.table())));
+                    && (deleted.contains(nameOf(row))
+                            || (isOfThisDatabase(row) && selects(row, row.schema() + "." + row.table())));
         } else if (known.isEmpty()) {
             isSelected = row -> isOfThisDatabase(row) && selects(row, TableNames.rootIn(spec, target));
         } else {

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -20,6 +19,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of a run. Its threads tell it, and the node's loop asks. */
@@ -142,7 +142,9 @@ final class RunStatus {
     private List<SourceTable> tablesIn(Checkpoint latest) {
         List<SourceTable> tables = new ArrayList<>();
         for (Table table : latest.tables().values()) {
-            TableState how = latest.awaitsCopy(table) || unswept.contains(TableNames.of(spec, table)) ? TableState.COPYING : TableState.LIVE;
+            TableState how = latest.awaitsCopy(table) || unswept.contains(TableNames.of(spec, table))
+                    ? TableState.COPYING
+                    : TableState.LIVE;
             String failure = latest.doubts().failedCopies().getOrDefault(table.id(), "");
             tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, failure));
         }

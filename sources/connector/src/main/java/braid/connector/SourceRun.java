@@ -33,8 +33,9 @@ final class SourceRun implements Connector.Run {
     private static final Duration RETRY = Duration.ofSeconds(1);
     private static final Duration RETRY_AFTER_A_MOVE = Duration.ofMillis(20);
 
-    private static final String AFTER_LOSS = "Braid was restored, or recovered by force. A repair cannot delete a row that Braid"
-            + " has lost, so empty each copy that may have one, and fill it from a snapshot.";
+    private static final String AFTER_LOSS =
+            "Braid was restored, or recovered by force. A repair cannot delete a row that Braid"
+                    + " has lost, so empty each copy that may have one, and fill it from a snapshot.";
 
     private final Source source;
     private final SourceSpec spec;

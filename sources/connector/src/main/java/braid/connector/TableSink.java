@@ -17,9 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Writes a capture's changes to tables, and keeps its checkpoint as the named writer's. It lasts for one epoch. */
@@ -62,7 +62,7 @@ final class TableSink implements ChangeSink {
         this.scout = new SweepScout(client, writer, spec.name());
         this.progress = new ProgressWriter(client, writer, spec, targets, positions);
         Optional<StateFormat.State> stored = stateIn(writer, source);
- hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
+        hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
         boolean isSwept = hasBegun && stored.orElseThrow().isSwept();
         leftovers = new Leftovers(client, writer, spec, positions, isSwept ? Stream.empty() : targets.names());
         latest = stored.map(state ->
@@ -139,7 +139,11 @@ final class TableSink implements ChangeSink {
         sweepLeftovers(checkpoint);
         Set<String> unswept = leftovers.pending();
         Bytes state = format.write(
-                source.identity(), source.beginning().ticket(), checkpoint, table -> targets.identityOf(nameOf(table)), unswept.isEmpty());
+                source.identity(),
+                source.beginning().ticket(),
+                checkpoint,
+                table -> targets.identityOf(nameOf(table)),
+                unswept.isEmpty());
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint, unswept));
         progress.prepare(checkpoint, unswept, saved);
         return saved;

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.stream.Stream;
 import braid.client.BraidClient;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The tables that a source writes to. They are made as they are needed, and keep their latest values. */
 final class TargetTables {

@@ -67,7 +67,8 @@ public final class DroppedNames {
         cluster.await("the cluster to form", cluster::isHealthy, cluster::toString);
         List<Program> programs =
                 IntStream.range(0, 4).mapToObj(i -> new Program("name" + i)).toList();
-        Faults faults = new Faults(cluster, false, programs.stream().map(program -> program.host).toList(), log);
+        Faults faults = new Faults(
+                cluster, false, programs.stream().map(program -> program.host).toList(), log);
         faults.spareTheDisks();
         scatter(cluster.pick(List.of(0, 0, 4)), faults::strike);
         scatter(cluster.pick(List.of(3, 8)), () -> cluster.pick(programs).wantsToDrop = true);
@@ -86,7 +87,7 @@ public final class DroppedNames {
         log.accept("healing");
         settled = true;
         faults.heal();
- programs.forEach(program -> program.host.resume());
+        programs.forEach(program -> program.host.resume());
         if (cluster.plan.hasMoves()) {
             cluster.await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
         }
@@ -100,8 +101,8 @@ public final class DroppedNames {
     private List<String> readAll() {
         List<String> values = new ArrayList<>();
         BraidClient client = cluster.client(cluster.newHost("reader"));
-        try (Reader reader = world.await(
-                client.openReader(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))) {
+        try (Reader reader = world.await(client.openReader(
+                ReadOptions.feed("orders").from(Start.earliest()).untilNow()))) {
             cluster.await(
                     "the table to be read",
                     () -> {
@@ -165,23 +166,35 @@ public final class DroppedNames {
         }
 
         private void open() {
-            then(client.openNamedWriter(name), writer -> {
-                Checkpoint found = writer.lastCheckpoint().orElse(null);
-                log.accept("%s opens source %d, lost history: %s, at %s"
-                        .formatted(name, source, writer.hasLostHistory(), found == null ? "none" : found.state().text() + "/" + found.position().text()));
-                if (found != null && !found.state().equals(state())) {
-                    check(cluster.history.loss() != null, "A dropped name has its checkpoint", name);
-                    writer.close();
-                    drop();
-                } else if (found == null) {
-                    next = 0;
-                    then(writer.checkpoint(state()), saved -> copy(writer, 0), this::onEnded);
-                } else {
-                    // After a loss it saves no checkpoint before it has sent everything again.
-                    next = writer.hasLostHistory() ? 0 : countUpTo(found.position().text());
-                    copy(writer, writer.hasLostHistory() ? size : 0);
-                }
-            }, this::onEnded);
+            then(
+                    client.openNamedWriter(name),
+                    writer -> {
+                        Checkpoint found = writer.lastCheckpoint().orElse(null);
+                        log.accept("%s opens source %d, lost history: %s, at %s"
+                                .formatted(
+                                        name,
+                                        source,
+                                        writer.hasLostHistory(),
+                                        found == null
+                                                ? "none"
+                                                : found.state().text() + "/"
+                                                        + found.position().text()));
+                        if (found != null && !found.state().equals(state())) {
+                            check(cluster.history.loss() != null, "A dropped name has its checkpoint", name);
+                            writer.close();
+                            drop();
+                        } else if (found == null) {
+                            next = 0;
+                            then(writer.checkpoint(state()), saved -> copy(writer, 0), this::onEnded);
+                        } else {
+                            // After a loss it saves no checkpoint before it has sent everything again.
+                            next = writer.hasLostHistory()
+                                    ? 0
+                                    : countUpTo(found.position().text());
+                            copy(writer, writer.hasLostHistory() ? size : 0);
+                        }
+                    },
+                    this::onEnded);
         }
 
         private void copy(NamedWriter writer, int atLeast) {
@@ -205,26 +218,35 @@ public final class DroppedNames {
                 onEnded(refusal);
                 return;
             }
-            then(writer.checkpoint(state()), saved -> {
-                next = end;
-                if (!isDone()) {
-                    host.loop().schedule(random.nextLong(150_000), () -> copy(writer, 0));
-                }
-            }, this::onEnded);
+            then(
+                    writer.checkpoint(state()),
+                    saved -> {
+                        next = end;
+                        if (!isDone()) {
+                            host.loop().schedule(random.nextLong(150_000), () -> copy(writer, 0));
+                        }
+                    },
+                    this::onEnded);
         }
 
         /** Changes of the next source are sent only once the drop has been answered. */
         private void drop() {
-            then(client.namedWriters().drop(name), done -> {
-                source++;
-                size = 0;
-                inGaps.clear();
-                log.accept(name + " is dropped");
-                open();
-            }, refusal -> {
-                check(refusal.isRetryable() || refusal.code() == ErrorCode.FENCED, "A drop was refused", refusal);
-                drop();
-            });
+            then(
+                    client.namedWriters().drop(name),
+                    done -> {
+                        source++;
+                        size = 0;
+                        inGaps.clear();
+                        log.accept(name + " is dropped");
+                        open();
+                    },
+                    refusal -> {
+                        check(
+                                refusal.isRetryable() || refusal.code() == ErrorCode.FENCED,
+                                "A drop was refused",
+                                refusal);
+                        drop();
+                    });
         }
 
         private void onEnded(BraidException why) {

@@ -159,10 +159,12 @@ class MemoryTest {
         assertThat(fill()).isEqualTo(MANY);
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         rig.world.await(rig.client.admin().createFeed("unread", List.of("orders"), 1));
-        GroupWorker worker = rig.world.await(rig.client.joinAsync(GroupOptions.of("grown", "narrow").startingAt(Start.earliest())));
+        GroupWorker worker = rig.world.await(
+                rig.client.joinAsync(GroupOptions.of("grown", "narrow").startingAt(Start.earliest())));
         restartWith(8 << 20);
 
-        rig.assertRefused(ErrorCode.TOO_LARGE, "heap of 8 MiB", rig.client.admin().resize("narrow", 48));
+        rig.assertRefused(
+                ErrorCode.TOO_LARGE, "heap of 8 MiB", rig.client.admin().resize("narrow", 48));
         rig.world.await(rig.client.admin().resize("unread", 48));
 
         rig.runFor(5_000);

@@ -198,6 +198,8 @@ final class Rig {
 
     /** Returns whether a feed's next layout is on record, and not in force yet. */
     boolean hasProposal() {
-        return Arrays.stream(nodes).anyMatch(node -> !node.context().catalog().all(Schema.PROPOSAL, "").isEmpty());
+        return Arrays.stream(nodes)
+                .anyMatch(node ->
+                        !node.context().catalog().all(Schema.PROPOSAL, "").isEmpty());
     }
 }

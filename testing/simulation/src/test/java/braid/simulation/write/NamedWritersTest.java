@@ -260,7 +260,8 @@ class NamedWritersTest extends Story {
         node(2).restart();
         awaitHealth();
         pass(2);
-        List<NamedWriter> all = IntStream.range(0, 60).mapToObj(this::openNumber).toList();
+        List<NamedWriter> all =
+                IntStream.range(0, 60).mapToObj(this::openNumber).toList();
 
         List<CompletableFuture<Void>> saves =
                 all.stream().map(own -> own.checkpoint(LARGE_STATE)).toList();
