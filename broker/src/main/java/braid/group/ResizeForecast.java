@@ -60,9 +60,9 @@ final class ResizeForecast {
     }
 
     private static long bytesOfASeat(Register register, int seats) {
-        int without = Records.encode(GroupRecord.class, GroupRecordSummary.decode(register))
+        long without = Records.encode(GroupRecord.class, GroupRecordSummary.decode(register))
                 .length();
-        return (requireNonNull(register.value()).length() - without + seats - 1) / seats;
+        return (requireNonNull(register.value()).length() - without + seats - 1L) / seats;
     }
 
     private static BraidException refusal(RequireRoomForStreams resize, String room) {

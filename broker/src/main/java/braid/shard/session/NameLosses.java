@@ -78,10 +78,10 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
         return other != null && (one == null || one.overlaps(other.from(), other.to()));
     }
 
-    /** Returns the ended shards that took changes during a life, and may have lost some since its gaps were last sought. */
-    List<ShardRange> endedThatLostSince(@Nullable Gaps known, @Nullable Life life) {
-        int sought = known == null ? 0 : recoveries.size();
-        while (known != null && sought > 0 && historyOf(recoveries.subList(0, sought)) != known.history()) {
+    /** Returns the ended shards that took changes during a life, and may have lost some since a history. */
+    List<ShardRange> endedThatLostSince(int history, @Nullable Life life) {
+        int sought = recoveries.size();
+        while (sought > 0 && historyOf(recoveries.subList(0, sought)) != history) {
             sought--;
         }
         List<Recovery> since = ofChanges.stream()

@@ -209,7 +209,7 @@ final class SourceCommand {
             SourceStatus shown = client.await(sources.show(name));
             SourceView source = SourceView.of(shown);
             String text = SourceText.table(List.of(source))
-                    + "A drop would end this source. Its tables would stay, and get no more changes. Add --force to do it.";
+                    + "A drop would end this source. Its tables would stay, and get no more changes. If you add it again, it copies them, and does not send the single changes in between. Add --force to do it.";
             if (force) {
                 client.await(sources.drop(shown, leaveSlot));
                 text = "Dropped source " + name + ". Its tables stay."

@@ -33,10 +33,11 @@ final class Leftovers {
     private static final Set<ErrorCode> NO_SNAPSHOTS =
             Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND);
 
-    private record Look(StoredRows rows, boolean isCaptured, CompletableFuture<Boolean> foundAny) {}
+    private record Look(StoredRows rows, CompletableFuture<Boolean> foundAny) {}
 
     private final BraidClient client;
     private final NamedWriter writer;
+    private final UnsavedWrites unsaved;
     private final SourceSpec spec;
     private final SourceConfig config;
     private final Predicate<List<String>> selection;
@@ -49,9 +50,10 @@ final class Leftovers {
     private final Set<List<String>> gone = new HashSet<>();
 
     /** Takes the names of the tables in Braid that may have such rows. */
-    Leftovers(BraidClient client, NamedWriter writer, SourceSpec spec, Positions positions, Stream<String> tables) {
+    Leftovers(BraidClient client, NamedWriter writer, UnsavedWrites unsaved, SourceSpec spec, Positions positions, Stream<String> tables) {
         this.client = client;
         this.writer = writer;
+        this.unsaved = unsaved;
         this.spec = spec;
         this.config = PostgresConnector.configOf(spec, writer.epoch());
         this.selection = config.selection();
@@ -82,7 +84,7 @@ final class Leftovers {
         for (Look look : List.copyOf(looks.values())) {
             if (look.foundAny.isDone()) {
                 if (look.foundAny
-                        .exceptionally(failure -> look.isCaptured || !hasNoSnapshots(failure))
+                        .exceptionally(failure -> !hasNoSnapshots(failure))
                         .join()) {
                     sweep(look.rows, checkpoint, at);
                     wrote = true;
@@ -110,7 +112,7 @@ final class Leftovers {
                     : known.stream().anyMatch(table -> checkpoint.copies().containsKey(table.id()));
             if (!waits && !looks.containsKey(target)) {
                 StoredRows rows = leftIn(target, known, checkpoint.generation());
-                looks.put(target, new Look(rows, !known.isEmpty(), scout.lookFor(rows)));
+                looks.put(target, new Look(rows, scout.lookFor(rows)));
             }
         }
     }
@@ -148,6 +150,7 @@ final class Leftovers {
                     isNews ? drop : null,
                     isNews ? List.of() : List.of(new Header(TableSink.DELETE_HEADER, drop)),
                     positions.nextAfter(at));
+ unsaved.add(key.length() + drop.length());
         });
     }
 
@@ -180,7 +183,7 @@ final class Leftovers {
         return List.of(row.schema(), row.table());
     }
 
-    /** Anybody may have made a table with the source's prefix. */
+    /** Anybody may have made a table with the source's prefix. One without latest values has no row to leave over. */
     private static boolean hasNoSnapshots(Throwable failure) {
         return NO_SNAPSHOTS.stream().anyMatch(code -> Futures.isRefusal(failure, code));
     }

@@ -11,12 +11,12 @@ import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Some of one source's rows in a table of Braid. Rows of other sources and of other writers can share the table, and are left alone. */
 record StoredRows(String source, String target, Predicate<Row> which) {
+    private static final int BUFFER_BYTES = 2 << 20;
     private static final ObjectReader ENVELOPES = Json.MAPPER.readerFor(Envelope.class);
 
     /**
@@ -34,6 +34,10 @@ record StoredRows(String source, String target, Predicate<Row> which) {
         }
     }
 
+    interface Visitor {
+        void accept(Bytes key, Row row) throws InterruptedException;
+    }
+
     private record Envelope(@Nullable String op, @Nullable Origin source) {}
 
     private record Origin(
@@ -44,8 +48,8 @@ record StoredRows(String source, String target, Predicate<Row> which) {
             @Nullable String position) {}
 
     /** Goes through the table's latest values, and gives each of these rows with its key. */
-    void scan(BraidClient client, BiConsumer<Bytes, Row> onFound) throws InterruptedException {
-        try (Reader reader = client.reader(ReadOptions.feed(target).from(Start.snapshot()))) {
+    void scan(BraidClient client, Visitor onFound) throws InterruptedException {
+        try (Reader reader = client.reader(ReadOptions.feed(target).from(Start.snapshot()).bufferBytes(BUFFER_BYTES))) {
             Batch batch = null;
             while (batch == null || !batch.endsSnapshot()) {
                 if (Thread.interrupted()) {

@@ -64,7 +64,7 @@ final class TableSink implements ChangeSink {
         Optional<StateFormat.State> stored = stateIn(writer, source);
         hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
         boolean isSwept = hasBegun && stored.orElseThrow().isSwept();
-        leftovers = new Leftovers(client, writer, spec, positions, isSwept ? Stream.empty() : targets.names());
+        leftovers = new Leftovers(client, writer, unsaved, spec, positions, isSwept ? Stream.empty() : targets.names());
         latest = stored.map(state ->
                 state.checkpoint().suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
     }
@@ -164,7 +164,10 @@ final class TableSink implements ChangeSink {
         String table = nameOf(cause.definition());
         List<Header> header = headerOf(cause);
         Position at = cause.position();
-        sweep.in(table).scan(client, (key, row) -> writer.write(table, key, null, header, positions.nextAfter(at)));
+        sweep.in(table).scan(client, (key, row) -> {
+ writer.write(table, key, null, header, positions.nextAfter(at));
+ unsaved.add(key.length() + cause.value().length);
+});
     }
 
     private void sweepLeftovers(Checkpoint checkpoint) {
