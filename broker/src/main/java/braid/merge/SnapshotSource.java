@@ -17,6 +17,8 @@ import braid.model.Position;
 import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
+import braid.shard.Fences;
+import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.move.MoveProtocol.ReadCursorEpoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,13 +74,11 @@ final class SnapshotSource implements PageSource {
         this.sink = sink;
     }
 
-    /** Only the present catalog is sure to have the layout of the snapshot's stamp. */
     @Override
     public void open() {
-        Catalog catalog = context.catalog();
-        CompletableFuture<Void> current = view.followsLayouts() ? catalog.refresh() : completedFuture(null);
         whenAnswered(
-                current.thenComposeAsync(fresh -> catalog.requireFeed(view.feed()), context.loop())
+                requireLayout()
+                        .thenComposeAsync(known -> context.catalog().requireFeed(view.feed()), context.loop())
                         .thenCompose(feed -> context.leaders().acrossMoves(map -> plan(feed, map))),
                 epoch -> lineage = lineage.withEpoch(epoch));
     }
@@ -102,6 +102,27 @@ final class SnapshotSource implements PageSource {
     @Override
     public void close() {
         closed = true;
+    }
+
+    /** The present catalog has the layout of the snapshot's stamp. So has any copy that knows of every fence in the stream's home up to there. */
+    private CompletableFuture<Void> requireLayout() {
+        Catalog catalog = context.catalog();
+        Feed feed = catalog.feed(view.feed());
+        if (!view.followsLayouts()) {
+            return completedFuture(null);
+        } else if (feed == null || !view.existsIn(feed)) {
+            return catalog.refresh();
+        }
+        return complete.refreshSoon()
+                .thenCompose(isFresh -> isFresh
+                        ? completedFuture(null)
+                        : context.leaders()
+                                .call(new ReadRegisters(
+                                        view.homeIn(feed, catalog.shardMap().now()),
+                                        Fences.prefix(feed.id(), view.stream())))
+                                .thenCompose(fences -> Fences.limit(fences.registers(), feed.settled()) > point
+                                        ? completedFuture(null)
+                                        : catalog.refresh()));
     }
 
     /** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
@@ -128,8 +149,11 @@ final class SnapshotSource implements PageSource {
                 .filter(range -> position.isBefore(point, range.end, 0))
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);
+        // A cursor past the start was given after the check, and a stream that a later resize has added has no row to
+        // be wrong.
+        boolean needsCheck = position.stamp() < point && !unread.isEmpty();
         return Futures.all(asked)
-                .thenCompose(closed -> complete.require(feed, map, point))
+                .thenCompose(closed -> needsCheck ? complete.require(feed, view, map, point) : completedFuture(null))
                 .thenApply(all -> view.epochAt(
                         handOffs.of(feed),
                         Position.endOf(point),

@@ -17,6 +17,7 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -158,6 +159,25 @@ final class SnapshotScanTest {
         scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1_000), 1, List.of()), 1, ErasedKeys.NONE);
 
         assertThat(disk.bytesRead() - before).isLessThan(files.get(1).bytes() / 4);
+    }
+
+    @Test
+    void aMergeHoldsNoLargeValueOfTheFilesThatItHasLeft() throws IOException {
+        Random random = new Random(1);
+        byte[] noise = new byte[700_000];
+        for (stamp = 1; stamp <= 8; stamp++) {
+            for (int partition = 0; partition < 2; partition++) {
+                random.nextBytes(noise);
+                write(partition, "key-" + stamp, Base64.getEncoder().encodeToString(noise));
+            }
+            flush();
+        }
+
+        ResolvedRows rows = new ResolvedRows(FileRows.of(disk, files), keys, 0, 0, PartitionIds.END);
+        for (; rows.hasRow(); rows.next()) {
+            rows.row().writeSections(new ByteWriter());
+            assertThat(rows.heldBytes()).isLessThan(4L * noise.length);
+        }
     }
 
     @Test

@@ -143,6 +143,17 @@ public final class Offsets {
                                 .readCompacted(request.position())));
     }
 
+    /** Finds out whether a partition has a record within its retention that only the latest values can give. */
+    public static CompletableFuture<Boolean> hasCompactedRecords(NodeContext context, Feed topic, int partition) {
+        return context.leaders().acrossMoves(map -> {
+            ValueLog log = ValueLog.of(context, map, topic, partition);
+            return log == null
+                    ? completedFuture(false)
+                    : trimmedThrough(new StreamCounts(context.leaders(), map, topic, partition))
+                            .thenCompose(log::hasLastingRows);
+        });
+    }
+
     private CompletableFuture<CompactedPage> readCompacted(long position) {
         ValueLog log = values;
         if (log == null) {
@@ -151,6 +162,13 @@ public final class Offsets {
         List<Recovery> recoveries = List.copyOf(context.catalog().recoveries());
         return gapsInHistory(recoveries)
                 .thenCompose(none -> trimmedThrough())
+                .thenCompose(trimmed -> log.requireCompacted(
+                                context.catalog(),
+                                context.clock().millis(),
+                                position,
+                                trimmed,
+                                () -> lastingEarliest(0).thenApply(Point::isTrimmedBySize))
+                        .thenApply(due -> trimmed))
                 .thenCompose(trimmed -> log.read(position, trimmed).thenCompose(rows -> {
                     Position reached = rows.reached();
                     return (reached == null ? counts.through(trimmed) : completedFuture(reached.sequence()))
@@ -221,6 +239,7 @@ public final class Offsets {
                         request.position().stamp(),
                         first,
                         last)));
+            case PAST_FORGOTTEN -> pastForgotten(request.given());
             case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
@@ -281,8 +300,9 @@ public final class Offsets {
         return log == null
                 ? ofHistory.get()
                 : trimmedThrough()
-                        .thenCompose(trimmed -> log.start(trimmed, isLasting))
-                        .thenApply(start -> new Point(start, Stamps.NONE));
+                        .thenCompose(trimmed -> log.keeping().standsInFor(trimmed)
+                                ? log.start(trimmed, isLasting).thenApply(start -> new Point(start, Stamps.NONE))
+                                : ofHistory.get());
     }
 
     private CompletableFuture<Point> earliest() {
@@ -303,10 +323,15 @@ public final class Offsets {
     }
 
     private CompletableFuture<Long> trimmedThrough() {
+        return trimmedThrough(counts).thenApply(stamp -> Math.max(historyAfter, stamp));
+    }
+
+    private static CompletableFuture<Long> trimmedThrough(StreamCounts counts) {
         return counts.each(
-                        map,
-                        (shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
-                .thenApply(stamps -> stamps.reduce(historyAfter, Math::max));
+                        counts.map(),
+                        (shard, set) ->
+                                counts.leaders().call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+                .thenApply(stamps -> stamps.reduce(Stamps.NONE, Math::max));
     }
 
     private CompletableFuture<Point> trimmed() {
@@ -420,7 +445,9 @@ public final class Offsets {
         return ShardDates.of(context, counts.partitionsIn(map).keySet())
                 .thenCompose(byShard -> {
                     long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
-                    return (isStrict ? from(due, first, last) : completedFuture(first))
+                    return (isStrict
+                                    ? requireNoneInValues(millis, first).thenCompose(none -> from(due, first, last))
+                                    : completedFuture(first))
                             .thenCompose(kept -> counts.each(map.above(first.stamp()), (shard, set) -> {
                                 Dates dates = requireNonNull(byShard.get(shard));
                                 long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
@@ -441,6 +468,33 @@ public final class Offsets {
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
                 .thenCompose(stamp ->
                         stamp <= last.stamp() ? at(stamp - 1) : completedFuture(new Point(Offset.NONE, last.stamp())));
+    }
+
+    /** A producer's timestamp can lie after its record's saving, so the time of the trim does not rule the values out. */
+    private CompletableFuture<Void> requireNoneInValues(long millis, Point first) {
+        ValueLog log = values;
+        return log == null || !log.keeping().standsInFor(first.stamp())
+                ? completedFuture(null)
+                : log.describe(first.stamp(), context.catalog()).thenAccept(facts -> {
+                    if (facts.lastTimestamp() >= millis) {
+                        throw new BraidException(
+                                ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
+                    }
+                });
+    }
+
+    private CompletableFuture<Point> pastForgotten(long sinceMillis) {
+        ValueLog log = values;
+        return log == null
+                ? completedFuture(new Point(0, Stamps.NONE))
+                : trimmedThrough()
+                        .thenCompose(trimmed -> log.describe(trimmed, context.catalog()))
+                        .thenApply(facts -> {
+                            Position last = facts.forgotten();
+                            boolean isMissed =
+                                    last != null && context.catalog().dates().millisOf(last.stamp()) >= sinceMillis;
+                            return new Point(isMissed ? requireNonNull(last).sequence() : 0, Stamps.NONE);
+                        });
     }
 
     private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {

@@ -2,10 +2,12 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import braid.catalog.KeyFacts;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Table;
 import braid.model.View;
 import braid.testing.SimHost;
 import java.util.ArrayList;
@@ -32,8 +34,12 @@ public final class SnapshotReaders implements Readers {
         this.host = cluster.newHost("copy");
         this.client = cluster.client(host);
         clients.add(host);
-        all.tables()
-                .forEach(table -> cluster.world.await(cluster.operator.admin().keepLatest(table.name())));
+        for (Table table : all.tables()) {
+            cluster.world.await(cluster.operator.admin().keepLatest(table.name()));
+            if (KeyFacts.UNKNOWN.needsVouching(cluster.world.await(cluster.operator.describe(table.name())))) {
+                cluster.world.await(cluster.operator.admin().declareComplete(table.name()));
+            }
+        }
     }
 
     @Override
