@@ -8,7 +8,6 @@ import braid.protocol.NamedWriterProtocol.Gap;
 import braid.protocol.NamedWriterProtocol.Mark;
 import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.shard.session.WriterNameProtocol.Bid;
-import braid.shard.session.WriterNameProtocol.Gaps;
 import braid.shard.session.WriterNameProtocol.Life;
 import braid.shard.session.WriterNameProtocol.NameHeld;
 import java.util.Collections;

@@ -124,7 +124,9 @@ final class NameOpening {
         Gaps known =
                 Life.idOf(all.get(0).life()) == Life.idOf(life) ? all.get(0).gaps() : null;
         // Release 0.7.0 sought no gaps, and its writer has long gone on from the losses before its checkpoint.
-        int sought = known != null ? known.history() : life == null && all.get(0).checkpoint() != null ? all.get(0).history() : 0;
+        int sought = known != null
+                ? known.history()
+                : life == null && all.get(0).checkpoint() != null ? all.get(0).history() : 0;
         List<ShardRange> ended = losses.endedThatLostSince(sought, life);
         return Futures.all(ended.stream()
                         .map(range -> leaders.call(new ReadEndedName(range.shard(), request.name())))

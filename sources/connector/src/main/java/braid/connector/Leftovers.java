@@ -50,7 +50,13 @@ final class Leftovers {
     private final Set<List<String>> gone = new HashSet<>();
 
     /** Takes the names of the tables in Braid that may have such rows. */
-    Leftovers(BraidClient client, NamedWriter writer, UnsavedWrites unsaved, SourceSpec spec, Positions positions, Stream<String> tables) {
+    Leftovers(
+            BraidClient client,
+            NamedWriter writer,
+            UnsavedWrites unsaved,
+            SourceSpec spec,
+            Positions positions,
+            Stream<String> tables) {
         this.client = client;
         this.writer = writer;
         this.unsaved = unsaved;
@@ -150,7 +156,7 @@ final class Leftovers {
                     isNews ? drop : null,
                     isNews ? List.of() : List.of(new Header(TableSink.DELETE_HEADER, drop)),
                     positions.nextAfter(at));
- unsaved.add(key.length() + drop.length());
+            unsaved.add(key.length() + drop.length());
         });
     }
 

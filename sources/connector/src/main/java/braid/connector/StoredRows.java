@@ -49,7 +49,8 @@ record StoredRows(String source, String target, Predicate<Row> which) {
 
     /** Goes through the table's latest values, and gives each of these rows with its key. */
     void scan(BraidClient client, Visitor onFound) throws InterruptedException {
-        try (Reader reader = client.reader(ReadOptions.feed(target).from(Start.snapshot()).bufferBytes(BUFFER_BYTES))) {
+        try (Reader reader =
+                client.reader(ReadOptions.feed(target).from(Start.snapshot()).bufferBytes(BUFFER_BYTES))) {
             Batch batch = null;
             while (batch == null || !batch.endsSnapshot()) {
                 if (Thread.interrupted()) {

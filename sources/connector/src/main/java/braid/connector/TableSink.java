@@ -165,9 +165,9 @@ final class TableSink implements ChangeSink {
         List<Header> header = headerOf(cause);
         Position at = cause.position();
         sweep.in(table).scan(client, (key, row) -> {
- writer.write(table, key, null, header, positions.nextAfter(at));
- unsaved.add(key.length() + cause.value().length);
-});
+            writer.write(table, key, null, header, positions.nextAfter(at));
+            unsaved.add(key.length() + cause.value().length);
+        });
     }
 
     private void sweepLeftovers(Checkpoint checkpoint) {
