@@ -1,5 +1,6 @@
 package braid.connector;
 
+import braid.wire.Since;
 import braid.postgres.Checkpoint;
 import braid.postgres.Table;
 import braid.wire.ByteReader;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * tables' definitions are most of it and seldom change, so they are compressed only when they do.
  */
 final class StateFormat {
+    /** Before this cluster version, each run looks for leftovers anew. */
+    static final int SWEPT_SINCE = 9;
+
     /** Beyond this the keys that wait for a reread are left out, and a successor copies their tables instead. */
     private static final int MOST_CHANGING_BYTES = 128 << 10;
 
@@ -51,8 +55,15 @@ final class StateFormat {
         out.writeSigned(beginning);
         out.writeSized(lastDefinitions);
         out.writeSized(changing.length() <= MOST_CHANGING_BYTES ? changing : compress(rest.withCopiesForRereads()));
-        out.writeSigned(isSwept ? 1 : 0);
+        if (isSwept) {
+            noteSwept(out);
+        }
         return out.view();
+    }
+
+    @Since(SWEPT_SINCE)
+    private static void noteSwept(ByteWriter out) {
+        out.writeSigned(1);
     }
 
     /** Returns nothing for the state of an earlier source, or any other writer, that had the name. */

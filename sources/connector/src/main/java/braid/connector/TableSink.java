@@ -143,7 +143,7 @@ final class TableSink implements ChangeSink {
                 source.beginning().ticket(),
                 checkpoint,
                 table -> targets.identityOf(nameOf(table)),
-                unswept.isEmpty());
+                unswept.isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE);
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint, unswept));
         progress.prepare(checkpoint, unswept, saved);
         return saved;

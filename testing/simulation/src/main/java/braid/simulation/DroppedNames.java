@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import java.util.Locale;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -212,7 +213,7 @@ public final class DroppedNames {
                             "orders",
                             Bytes.utf8("key" + i),
                             Bytes.utf8(name + " " + source + " " + i),
-                            Bytes.utf8("%06d".formatted(i)));
+                            Bytes.utf8(String.format(Locale.ROOT, "%06d", i)));
                 }
             } catch (BraidException refusal) {
                 onEnded(refusal);
