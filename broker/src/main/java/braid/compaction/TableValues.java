@@ -7,7 +7,6 @@ import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.RequireValues;
-import braid.history.StoredFile;
 import braid.host.Loop;
 import braid.latest.Horizon;
 import braid.latest.SnapshotPoints;
@@ -23,7 +22,6 @@ import braid.model.Position;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
-import braid.model.TableStamps;
 import braid.peer.Peers;
 import braid.shard.Registers;
 import braid.shard.Shard;
@@ -37,7 +35,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -224,31 +221,6 @@ public record TableValues(Shard shard, int table) {
                 .mapToLong(Registers.Register::stamp)
                 .max()
                 .orElse(Stamps.NONE);
-    }
-
-    /** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
-    public static boolean allowTrim(Shard shard, Catalog catalog, TableStamps through) {
-        return blocking(shard, catalog, through).findAny().isEmpty();
-    }
-
-    /** Returns as much of a trim as can be made now. Full disks may have no room to compact the rest before that. */
-    public static TableStamps compactedPartOf(Shard shard, Catalog catalog, TableStamps through) {
-        OptionalLong compacted = blocking(shard, catalog, through)
-                .mapToLong(TableValues::through)
-                .min();
-        return compacted.isEmpty()
-                ? through
-                : through.atMost(shard.logs().history().endedFiles().stream()
-                        .mapToLong(StoredFile::end)
-                        .filter(end -> end <= compacted.getAsLong())
-                        .reduce(Stamps.NONE, Math::max));
-    }
-
-    private static Stream<TableValues> blocking(Shard shard, Catalog catalog, TableStamps through) {
-        return Stream.concat(tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
-                .distinct()
-                .map(table -> new TableValues(shard, table))
-                .filter(values -> values.areKept(catalog) && !values.reach(through.of(values.table)));
     }
 
     /** Returns whether an ended shard has values or snapshots that it has yet to give up. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -14,6 +15,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.link.LinkProtocol.Hello;
 import braid.metadata.CatalogSync;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Report;
@@ -44,6 +46,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
@@ -83,7 +86,8 @@ public final class ShardRecovery {
         context.dispatcher()
                 .serve(
                         PlanRecovery.class,
-                        (link, asked) -> patiently(() -> survey().thenApply(census -> plan(asked, census))));
+                        (link, asked) ->
+                                patiently(() -> survey().thenApply(census -> plan(asked, census, link.remote()))));
         context.dispatcher()
                 .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
         context.dispatcher()
@@ -113,14 +117,17 @@ public final class ShardRecovery {
                         .toList());
     }
 
-    private Recoveries plan(PlanRecovery asked, Census census) {
+    private Recoveries plan(PlanRecovery asked, Census census, @Nullable Hello asker) {
         RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
-        return new Recoveries(
-                asked.shards().isEmpty()
-                        ? planner.planAll(context.self())
-                        : asked.shards().stream()
-                                .map(shard -> planner.plan(shard, context.self()))
-                                .toList());
+        List<Recovered> steps = asked.shards().isEmpty()
+                ? planner.planAll(context.self())
+                : asked.shards().stream()
+                        .map(shard -> planner.plan(shard, context.self()))
+                        .toList();
+        boolean hasVersion9 = asker != null && Math.min(asker.version(), AdoptedVersion.in(catalog)) >= 9;
+        return new Recoveries(steps.stream()
+                .map(step -> hasVersion9 && planner.lacksFiles(step) ? step.lackingFiles() : step)
+                .toList());
     }
 
     /** Leaves out the shards that have come back by themselves. */

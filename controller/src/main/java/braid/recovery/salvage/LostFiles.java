@@ -13,6 +13,7 @@ import braid.link.Futures;
 import braid.metadata.ControlProtocol.Losses;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.TableStamps;
 import braid.model.Words;
 import braid.recovery.salvage.LogComparer.Comparison;
 import braid.replication.ReplicaStatus;
@@ -24,6 +25,7 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +52,10 @@ public final class LostFiles {
 
     /** One replica's part in an attempt. It has no file's name if it only helps to name tables. */
     private record Job(
-            StoredLog log, long keptThrough, @Nullable String name) {}
+            StoredLog log,
+            long keptThrough,
+            TableStamps lostValues,
+            @Nullable String name) {}
 
     private final Host host;
     private final Shards shards;
@@ -124,6 +129,7 @@ public final class LostFiles {
                 .map(each -> new Job(
                         requireNonNull(shards.get(each.shard())).replica().wholeLog(),
                         each.keptThrough(),
+                        each.lostValues(),
                         covers(each) ? null : nameFor(each)))
                 .toList();
         List<Fact> copy = catalog.factsAfter(Edition.NONE);
@@ -160,7 +166,14 @@ public final class LostFiles {
             List<String> records = ownCatalog().onlyHere();
             return records.isEmpty() ? null : name("catalog", log, records);
         }
-        return comparison.keptThrough() == Comparison.ALL ? null : name(log.shard(), log, comparison.keptThrough());
+        // The stamps of a loss of values may yet move, but they decide nothing beyond which tables are saved.
+        int[] lacking = comparison.lostValues().tables();
+        return comparison.findsNoLoss()
+                ? null
+                : name(
+                        log.shard(),
+                        log,
+                        comparison.keptThrough() + (lacking.length == 0 ? "" : Arrays.toString(lacking)));
     }
 
     private static String name(Object shard, ReplicaStatus log, Object lacking) {
@@ -198,7 +211,7 @@ public final class LostFiles {
                             name,
                             shard == Catalog.SHARD
                                     ? ReplicaChanges.ofCatalog(inOrder.get(i), names, records)
-                                    : ReplicaChanges.ofShard(inOrder.get(i), names));
+                                    : ReplicaChanges.ofShard(inOrder.get(i), names, jobs.get(i).lostValues));
                 }
             } catch (Disk.FullException noRoom) {
                 failed.put(shard, "Free some room on its disk.");

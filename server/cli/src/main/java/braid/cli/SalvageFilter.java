@@ -16,13 +16,13 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.KeyDigest;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.model.Words;
 import braid.protocol.Deadlines;
 import braid.protocol.ReadProtocol.FindRecovered;
 import braid.protocol.ReadProtocol.Recovered;
-import braid.protocol.SourceProtocol.SourceStatus;
 import braid.wire.Bytes;
 import java.io.InterruptedIOException;
 import java.io.PrintStream;
@@ -63,8 +63,16 @@ final class SalvageFilter {
     /** One shard's log, as one salvage has printed it. The stamps of its lines can be compared. */
     private record Log(int shard, long era, long keptThrough, int lastRecovery) {}
 
+    /** A Kafka record without a key. Its producer's retry has the same time. */
+    private record Keyless(int partition, long timestamp, int checksum) {}
+
     private record Line(
-            Log log, long stamp, Recovered fate, @Nullable SalvagedKey key, boolean mayBeResent) {}
+            Log log,
+            long stamp,
+            Recovered fate,
+            @Nullable SalvagedKey key,
+            @Nullable Keyless keyless,
+            boolean mayBeResent) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -76,6 +84,9 @@ final class SalvageFilter {
     private final Map<FindRecovered, Recovered> recoveries = new HashMap<>();
     private final Map<Id, Integer> lineOfId = new HashMap<>();
     private final Map<Key, SalvagedKey> keys = new LinkedHashMap<>();
+
+    /** For each line without a key, the stamp of the table's last change that is just like it, and is no line. */
+    private final Map<Keyless, Long> lastLookalike = new HashMap<>();
 
     private final List<Line> lines = new ArrayList<>();
 
@@ -141,7 +152,13 @@ final class SalvageFilter {
         SalvagedKey key = change.hasKey()
                 ? keys.computeIfAbsent(new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey())
                 : null;
-        lines.add(new Line(log, salvaged.stamp(), fate, key, salvaged.mayBeResent()));
+        Keyless keyless = change.hasKey()
+                ? null
+                : new Keyless(partition, change.timestamp(), checksum(change.key(), change.value()));
+        if (keyless != null) {
+            lastLookalike.put(keyless, Stamps.NONE);
+        }
+        lines.add(new Line(log, salvaged.stamp(), fate, key, keyless, salvaged.mayBeResent()));
     }
 
     /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
@@ -149,7 +166,12 @@ final class SalvageFilter {
         if (lines.isEmpty()) {
             return;
         }
-        requireNoSource();
+        SalvageTarget target = new SalvageTarget(client, feed);
+        target.requireNoSource();
+        Map<KeyDigest, Long> erasures = target.erasures();
+        if (!erasures.isEmpty()) {
+            keys.forEach((name, key) -> key.onErasure(erasures.getOrDefault(KeyDigest.of(name.bytes()), Stamps.NONE)));
+        }
         awaitLateWrites();
         try {
             read(Start.afterStamp(lines.stream()
@@ -178,37 +200,12 @@ final class SalvageFilter {
                 "--doubtful",
                 hasExpired
                         ? "Retention has removed changes of the table, and it is not known whether the table has had the lines of %s, or newer changes."
-                        : "The table has changes from before the recovery, or from another salvage, that may be older or newer than the lines of %s.");
+                        : "The table has changes from before the recovery, or from another salvage, that may be older or newer than the lines of %s, or their retries.");
         requireChoice(
                 Obstacle.RESENT,
                 doubtful,
                 "--doubtful",
                 "A named writer may have written the lines of %s, and then sends them again by itself.");
-    }
-
-    /** A repair cannot delete a row that the table lacks, so a line that is saved after it could stay for good. */
-    private void requireNoSource() {
-        List<SourceStatus> sources;
-        try {
-            sources = client.await(client.admin().sources().list());
-        } catch (BraidException refusal) {
-            if (refusal.code() == ErrorCode.FORBIDDEN) {
-                return; // The lines themselves say that a named writer may send them again.
-            }
-            throw refusal;
-        }
-        for (SourceStatus source : sources) {
-            String name = source.spec().name();
-            if (feed.name().startsWith(source.spec().tableNamed(""))
-                    && client.await(client.admin().sources().show(name)).progress().tables().stream()
-                            .anyMatch(table -> table.into().equals(feed.name()))) {
-                throw new BraidException(
-                        ErrorCode.CONFLICT,
-                        ("Source '%s' writes this table, and a salvage could bring back rows that its database has deleted. Nothing was"
-                                        + " saved. Run 'braid source repair %1$s', or if the database is gone, drop the source first.")
-                                .formatted(name));
-            }
-        }
     }
 
     /** Takes each change again, in order. */
@@ -227,6 +224,7 @@ final class SalvageFilter {
         }
         boolean isWanted = switch (obstacleTo(line)) {
             case NONE -> true;
+            case ERASED -> false;
             case RESENT, DOUBTFUL -> doubtful == Choice.SAVE;
             case NEWER -> outdated == Choice.SAVE;
         };
@@ -238,6 +236,12 @@ final class SalvageFilter {
         if (repeats + skipped > 0) {
             out.println("Left out %s that the table has, and skipped %d."
                     .formatted(Words.count(repeats, "change"), skipped));
+        }
+        Set<@Nullable SalvagedKey> erased = heldBy(Obstacle.ERASED);
+        if (!erased.isEmpty()) {
+            out.println(
+                    "Skipped the lines of %s, for an erasure. To save one that was written after it, remove its field \"salvaged\"."
+                            .formatted(describe(erased::contains)));
         }
     }
 
@@ -309,6 +313,9 @@ final class SalvageFilter {
         } else if (key != null) {
             key.onOtherChange(
                     change.stamp(), originsIn(change.headers()).findFirst().orElse(null));
+        } else if (line == null && !change.hasKey() && change.timestamp() != null) {
+            lastLookalike.replace(
+                    new Keyless(change.partition(), change.timestamp().toEpochMilli(), checksum), change.stamp());
         }
     }
 
@@ -337,21 +344,29 @@ final class SalvageFilter {
         SalvagedKey key = line.key();
         Obstacle inTable = key != null
                 ? key.obstacleTo(number, boundsOf(line), hasGap)
-                : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
+                : hasGap
+                                || lastLookalike.getOrDefault(line.keyless(), Stamps.NONE)
+                                        > boundsOf(line).keptThrough()
+                        ? Obstacle.DOUBTFUL
+                        : Obstacle.NONE;
         return inTable == Obstacle.NONE && line.mayBeResent() ? Obstacle.RESENT : inTable;
     }
 
     private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {
-        Set<@Nullable SalvagedKey> held = IntStream.range(0, lines.size())
-                .filter(line -> !present.get(line) && obstacleTo(line) == obstacle)
-                .mapToObj(line -> lines.get(line).key())
-                .collect(Collectors.toCollection(HashSet::new));
+        Set<@Nullable SalvagedKey> held = heldBy(obstacle);
         if (choice == null && !held.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "%s Nothing was saved. Add '%s skip' to leave those lines out, or '%2$s save' to save them after what the table has."
                             .formatted(finding.formatted(describe(held::contains)), option));
         }
+    }
+
+    private Set<@Nullable SalvagedKey> heldBy(Obstacle obstacle) {
+        return IntStream.range(0, lines.size())
+                .filter(line -> !present.get(line) && obstacleTo(line) == obstacle)
+                .mapToObj(line -> lines.get(line).key())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private String describe(Predicate<SalvagedKey> which) {
