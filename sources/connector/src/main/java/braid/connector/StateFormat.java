@@ -1,11 +1,11 @@
 package braid.connector;
 
-import braid.wire.Since;
 import braid.postgres.Checkpoint;
 import braid.postgres.Table;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.Since;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

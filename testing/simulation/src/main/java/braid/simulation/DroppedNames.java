@@ -2,7 +2,6 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import java.util.Locale;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -22,6 +21,7 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
