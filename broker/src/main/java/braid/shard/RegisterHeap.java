@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegisterHeap {
     /** A state of this size always fits, since there are only so many names. */
-    private static final int SMALL_STATE_BYTES = 4 << 10;
+    static final int SMALL_STATE_BYTES = 4 << 10;
+
+    /** For a register's objects and its place in the map. */
+    static final int BYTES_OF_EACH = 160;
 
     /** The other replicas may lead shards too, and admit as much before they hear of what this node has admitted. */
     private static final int LEADERS = 3;

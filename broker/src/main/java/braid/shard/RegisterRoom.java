@@ -66,9 +66,6 @@ public final class RegisterRoom {
     /** For a register's stamp and lengths. */
     public static final int OVERHEAD_BYTES = 16;
 
-    /** For a register's objects and its place in the map. */
-    private static final int HEAP_BYTES = 160;
-
     private final Map<Kind, Integer> counts = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> bytes = new EnumMap<>(Kind.class);
     private long sharedBytes;
@@ -80,11 +77,11 @@ public final class RegisterRoom {
 
     /** Returns about what one copy of a kind's registers takes in the heap. */
     long weightOf(Kind kind) {
-        return bytes.getOrDefault(kind, 0L) + (long) counts.getOrDefault(kind, 0) * HEAP_BYTES;
+        return bytes.getOrDefault(kind, 0L) + (long) counts.getOrDefault(kind, 0) * RegisterHeap.BYTES_OF_EACH;
     }
 
     static long weightOf(String key, @Nullable Bytes value) {
-        return value == null ? 0 : key.length() + sizeOf(value) + HEAP_BYTES;
+        return value == null ? 0 : key.length() + sizeOf(value) + RegisterHeap.BYTES_OF_EACH;
     }
 
     /** Returns how many bytes of groups a shard takes. */

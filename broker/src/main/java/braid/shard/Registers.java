@@ -28,8 +28,6 @@ public final class Registers {
         public static final long KEEP_FIRST = -2;
     }
 
-    private static final int LARGE_BYTES = 16 << 10;
-
     private final NavigableMap<String, Register> byKey = new TreeMap<>();
     private final RegisterRoom room = new RegisterRoom();
     private int version = Versions.FIRST;
@@ -42,7 +40,7 @@ public final class Registers {
     /** A replica holds its last checkpoint anyway, and a large state is not worth a second copy. */
     static boolean staysInCheckpoint(Register register) {
         return register.value != null
-                && register.value.length() >= LARGE_BYTES
+                && register.value.length() > RegisterHeap.SMALL_STATE_BYTES
                 && RegisterRoom.Kind.of(register.key) == RegisterRoom.Kind.WRITER_STATES;
     }
 
