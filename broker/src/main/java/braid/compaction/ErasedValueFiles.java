@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import java.util.function.IntPredicate;
 import braid.latest.ValueFile;
 import braid.model.Stamps;
 import braid.shard.Shard;
@@ -24,16 +25,16 @@ public final class ErasedValueFiles {
     }
 
     /**
-     * Returns whether there is any such file of some tables, on the disk or on its way here.
+     * Returns whether there is any such file of some tables and shards, on the disk or on its way here.
      *
      * @param checkpoints for each shard, a stamp that follows the erasures, and that this node's replica has applied
      */
-    public CompletableFuture<Boolean> remain(Collection<Integer> tables, Map<Integer, Long> checkpoints) {
+    public CompletableFuture<Boolean> remain(Collection<Integer> tables, IntPredicate ofShards, Map<Integer, Long> checkpoints) {
         List<ValueFile.Name> coming = copier.underWay();
         return folder.worker()
                 .submit(this::namesOnDisk)
                 .thenApply(names -> Stream.concat(coming.stream(), names.stream())
-                                .filter(name -> tables.contains(name.table()))
+                                .filter(name -> tables.contains(name.table()) && ofShards.test(name.shard()))
                                 .anyMatch(name -> isLeftOver(name, checkpoints.getOrDefault(name.shard(), Stamps.NONE)))
                         || shards.all().stream()
                                 .anyMatch(shard -> tables.stream()

@@ -1,5 +1,10 @@
 package braid.erasure;
 
+import braid.erasure.CleanupProtocol.NoteCleaned;
+import braid.catalog.AdoptedVersion;
+import braid.catalog.ShardNumbers;
+import braid.catalog.Catalog;
+import java.util.Set;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
@@ -29,8 +34,8 @@ import org.slf4j.LoggerFactory;
 final class Cleanup {
     private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
 
-    /** Each of these also empties one more of the layers that readers' pages pass: a merger, a relay and a frontend. */
-    private static final int CONFIRMING_ROUNDS = 3;
+    /** Each of these also empties one more of the layers that readers' pages pass. */
+    private static final int CONFIRMING_ROUNDS = ReadBuffers.LAYERS;
 
     private static final long PATIENCE_MICROS = 5_000_000;
     private static final NodeCleanness SILENT = new NodeCleanness("does not answer", 0);
@@ -38,11 +43,13 @@ final class Cleanup {
     final List<Erasure> erasures;
     private final NodeContext context;
     private final long id;
+    private final int recoveries;
     private final List<ShardEnd> checkpoints = new ArrayList<>();
 
     /** By node, what the last round found, if all were clean. */
     private Map<Integer, Long> spells = Map.of();
 
+    private int firstLaterShard;
     private int confirmed;
     private boolean awaitsASilentNode;
     private String waitingFor = "";
@@ -51,11 +58,15 @@ final class Cleanup {
         this.context = context;
         this.erasures = erasures;
         this.id = context.loop().random().nextLong();
+        this.recoveries = context.catalog().recoveries().size();
     }
 
     /** Takes the next step, and returns whether no node has the values any more. */
     CompletableFuture<Boolean> step() {
-        return checkpointTheRest().thenCompose(all -> askNodes()).whenComplete((isOver, error) -> {
+        if (firstLaterShard == 0) {
+            firstLaterShard = nextShard();
+        }
+        return checkpointTheRest().thenCompose(all -> askNodes()).thenCompose(this::tellShards).whenComplete((isOver, error) -> {
             if (error != null && Futures.cause(error) instanceof BraidException refusal) {
                 waitingFor = refusal.getMessage();
             }
@@ -70,10 +81,36 @@ final class Cleanup {
         return awaitsASilentNode;
     }
 
-    /** At first those are all shards, and later the ones that moves have begun meanwhile. */
+    /** Returns a number that is above every shard's so far, or 0. A catalog that has gone back may not know them all. */
+    private int nextShard() {
+        Catalog catalog = context.catalog();
+        ShardNumbers numbers = ShardNumbers.of(catalog);
+        boolean knowsAll = catalog.recoveries().isEmpty() || numbers.history() == catalog.history();
+        return knowsAll && allNodesKnow(context) ? numbers.next() : 0;
+    }
+
+    /** Returns whether the cluster has the version of the protocol's later parts. */
+    static boolean allNodesKnow(NodeContext context) {
+        return AdoptedVersion.in(context.catalog()) >= 9;
+    }
+
+    private CompletableFuture<Boolean> tellShards(boolean isOver) {
+        if (!isOver || !allNodesKnow(context)) {
+            return CompletableFuture.completedFuture(isOver);
+        }
+        Set<Integer> present = Set.copyOf(context.catalog().shardIds());
+        return Futures.all(checkpoints.stream()
+                        .filter(end -> present.contains(end.shard()))
+                        .map(end -> context.leaders().call(new NoteCleaned(end.shard(), end.stamp(), recoveries)))
+                        .toList())
+                .thenApply(told -> true);
+    }
+
+    /** At first those are all shards, and later the ones of the moves that were under way. */
     private CompletableFuture<?> checkpointTheRest() {
         Leaders leaders = context.leaders();
         List<Integer> shards = context.catalog().shardIds().stream()
+                .filter(shard -> firstLaterShard == 0 || shard < firstLaterShard)
                 .filter(shard -> checkpoints.stream().noneMatch(known -> known.shard() == shard))
                 .toList();
         return Futures.all(shards.stream()
@@ -95,7 +132,7 @@ final class Cleanup {
                 id,
                 erasures.stream().map(Erasure::table).distinct().toList(),
                 List.copyOf(checkpoints),
-                !spells.isEmpty());
+                !spells.isEmpty(), firstLaterShard);
         return Futures.all(nodes.stream()
                         .map(node -> Futures.within(
                                 context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))

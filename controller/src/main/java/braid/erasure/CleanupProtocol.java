@@ -1,5 +1,6 @@
 package braid.erasure;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ErasedKey;
@@ -11,7 +12,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What the catalog's leader asks of shards and nodes in order to erase keys. Tags 1920 to 1939. */
+/** What the catalog's leader asks of shards and nodes in order to erase keys. Tags 1920 to 1939, 2300 and 2301. */
 public final class CleanupProtocol implements Vocabulary.Protocol {
     /**
      * Has a shard log an erasure.
@@ -34,10 +35,25 @@ public final class CleanupProtocol implements Vocabulary.Protocol {
      *
      * @param cleanup a random number, the same in each request about these checkpoints
      * @param isConfirming whether all nodes have been found clean, so that what they hold in memory can go for good
+     * @param firstLaterShard unless 0, the shards from this one on were planned after the erasures, and so have got none of the values
      */
     @Tag(1923)
-    public record CleanNode(long cleanup, List<Integer> tables, List<ShardEnd> checkpoints, boolean isConfirming)
-            implements Request<NodeCleanness> {}
+    public record CleanNode(long cleanup, List<Integer> tables, List<ShardEnd> checkpoints, boolean isConfirming, @Since(9) int firstLaterShard)
+            implements Request<NodeCleanness> {
+        boolean concerns(int shard) {
+            return firstLaterShard == 0 || shard < firstLaterShard;
+        }
+    }
+
+    /** Has a node give up what it holds in memory for the readers of a table, up to a stamp. */
+    @Since(9)
+    @Tag(2300)
+    public record DropReadBuffers(int table, long through) implements Request<Done> {}
+
+    /** Tells a shard that no node has a value of the erasures that it had logged by a stamp. */
+    @Since(9)
+    @Tag(2301)
+    public record NoteCleaned(int shard, long stamp, int recoveries) implements ToShard<Done> {}
 
     /**
      * How far a node is.

@@ -1,5 +1,8 @@
 package braid.erasure;
 
+import braid.erasure.CleanupProtocol.DropReadBuffers;
+import braid.link.LinkProtocol.Done;
+import braid.catalog.Schema;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.erasure.CleanupProtocol.NoteErasure;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ErasureRequests {
     private static final int MOST_UNFINISHED = 1_000;
+    private static final long PATIENCE_MICROS = 1_000_000;
 
     private final NodeContext context;
     private final Catalog catalog;
@@ -128,7 +132,26 @@ final class ErasureRequests {
                                     context.clock().millis(),
                                     0));
                 }))
+                .thenCompose(done -> dropBuffers(
+                        new DropReadBuffers(table.id(), through),
+                        catalog.members().stream().map(Schema.Member::node).toList(),
+                        Cleanup.allNodesKnow(context) ? ReadBuffers.LAYERS : 0))
                 .thenApply(done -> statusOf(digest.nameIn(table.id())));
+    }
+
+    /** A node that does not answer drops its buffers when it reads the erasure in the catalog. */
+    private CompletableFuture<Done> dropBuffers(DropReadBuffers drop, List<Integer> nodes, int rounds) {
+        if (rounds == 0) {
+            return CompletableFuture.completedFuture(new Done());
+        }
+        return Futures.all(nodes.stream()
+                        .map(node -> Futures.within(
+                                context.loop(),
+                                PATIENCE_MICROS,
+                                context.peers().call(node, drop).thenApply(done -> List.of(node)),
+                                List.<Integer>of()))
+                        .toList())
+                .thenCompose(answered -> dropBuffers(drop, answered.stream().flatMap(List::stream).toList(), rounds - 1));
     }
 
     private void putOnRecord(Draft draft, Erasure erasure) {

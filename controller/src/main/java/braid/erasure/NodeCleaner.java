@@ -1,5 +1,7 @@
 package braid.erasure;
 
+import braid.erasure.CleanupProtocol.DropReadBuffers;
+import braid.link.LinkProtocol.Done;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's part in a {@link Cleanup}. It purges the journal once its replicas have their checkpoints, and looks at what is left. */
 final class NodeCleaner {
     /** A purge that was begun with these replicas. One that comes afterwards, or goes before it is done, may have written what it must remove. */
-    private record Purge(long cleanup, List<Shard> replicas, long id, BooleanSupplier isDone) {}
+    private record Purge(CleanNode request, List<Shard> replicas, long id, BooleanSupplier isDone) {}
 
     private final NodeContext context;
     private final Shards shards;
@@ -41,10 +43,14 @@ final class NodeCleaner {
         this.values = values;
         this.buffers = buffers;
         context.dispatcher().serve(CleanNode.class, (link, request) -> clean(request));
+        context.dispatcher().serve(DropReadBuffers.class, (link, request) -> {
+            buffers.drop(request.table(), request.through());
+            return CompletableFuture.completedFuture(new Done());
+        });
         shards.observe(new Shards.Observer() {
             @Override
             public void onRemoved(Shard shard) {
-                if (purge != null && !(isPurged && purge.replicas.contains(shard))) {
+                if (purge != null && purge.request.concerns(shard.id()) && !(isPurged && purge.replicas.contains(shard))) {
                     purge = null;
                 }
             }
@@ -55,7 +61,7 @@ final class NodeCleaner {
         Map<Integer, Long> checkpoints = new HashMap<>();
         request.checkpoints().forEach(end -> checkpoints.put(end.shard(), end.stamp()));
         List<Shard> replicas = shards.all().stream()
-                .filter(shard -> shard.id() != Catalog.SHARD)
+                .filter(shard -> shard.id() != Catalog.SHARD && request.concerns(shard.id()))
                 .toList();
         String obstacle = obstacleToPurge(replicas, checkpoints);
         if (!obstacle.isEmpty()) {
@@ -63,10 +69,10 @@ final class NodeCleaner {
             return CompletableFuture.completedFuture(new NodeCleanness(obstacle, 0));
         }
         if (purge == null
-                || purge.cleanup != request.cleanup()
+                || purge.request.cleanup() != request.cleanup()
                 || !Set.copyOf(purge.replicas).containsAll(replicas)) {
             purge = new Purge(
-                    request.cleanup(),
+                    request,
                     replicas,
                     context.loop().random().nextLong(),
                     shards.replicas().purgeJournalWhole());
@@ -85,9 +91,9 @@ final class NodeCleaner {
         List<CompletableFuture<String>> obstacles = new ArrayList<>();
         replicas.forEach(
                 shard -> obstacles.add(obstacleInHistory(shard, checkpoints.getOrDefault(shard.id(), Stamps.NONE))));
-        obstacles.add(values.remain(request.tables(), checkpoints)
+        obstacles.add(values.remain(request.tables(), request::concerns, checkpoints)
                 .thenApply(any -> any ? "has latest values to rewrite" : ""));
-        obstacles.add(strayHistory());
+        obstacles.add(strayHistory(request));
         obstacles.add(CompletableFuture.completedFuture(isPurged ? "" : "is clearing its journal"));
         return Futures.all(obstacles)
                 .thenApply(all -> new NodeCleanness(
@@ -129,12 +135,12 @@ final class NodeCleaner {
                                         .formatted(Words.count(files, "history file"), shard.id()));
     }
 
-    private CompletableFuture<String> strayHistory() {
+    private CompletableFuture<String> strayHistory(CleanNode request) {
         return shards.storage()
                 .watchedWorker("erasure")
                 .submit(shards.storage()::shardsWithFiles)
                 .thenApply(found -> found.stream()
-                        .filter(id -> shards.get(id) == null)
+                        .filter(id -> request.concerns(id) && shards.get(id) == null)
                         .map(id -> "has history files of shard " + id + ", but no replica")
                         .findFirst()
                         .orElse(""));

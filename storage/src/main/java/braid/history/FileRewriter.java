@@ -46,7 +46,7 @@ public final class FileRewriter {
         this.history = history;
         this.inventory = inventory;
         this.writer = writer;
-        this.draftName = "rewriting." + HistoryFile.prefix(shard) + "next";
+        this.draftName = HistoryFile.Draft.REWRITTEN.nameIn(shard);
     }
 
     /**
@@ -124,7 +124,7 @@ public final class FileRewriter {
     }
 
     /** Deletes what a rewrite has left unfinished. Blocks. */
-    void deleteDraft() throws IOException {
+    private void deleteDraft() throws IOException {
         archive.disk().delete(draftName);
     }
 

@@ -444,7 +444,7 @@ public final class History {
                 .thenCompose(surveyed -> borrowing.findLost())
                 .thenAccept(lost -> lost.forEach(this::addDamage))
                 .thenCompose(noted -> archive.writer(shard).submit(() -> {
-                    rewriter.deleteDraft();
+                    writer.deleteDrafts();
                     return writer.repairsBegun(trimmedThrough);
                 }))
                 .thenAccept(starts -> starts.forEach(

@@ -39,6 +39,22 @@ final class HistoryFile implements Closeable {
     private static final String PREFIX = "history.";
     private static final Pattern NAME = Pattern.compile(Pattern.quote(PREFIX) + "(-?[0-9]{1,9})[.].*");
 
+    /** A copy of a history file that is yet to take its name. A crash leaves it behind, with the file's values. */
+    enum Draft {
+        REWRITTEN("rewriting."),
+        SALVAGED("salvaged.");
+
+        private final String start;
+
+        Draft(String start) {
+            this.start = start;
+        }
+
+        String nameIn(int shard) {
+            return start + prefix(shard) + "next";
+        }
+    }
+
     private static final int VERSION = 1;
 
     /** About what a partition takes of a directory. */
@@ -143,7 +159,11 @@ final class HistoryFile implements Closeable {
     }
 
     static List<Integer> shardsOn(Disk disk) throws IOException {
-        return disk.list(PREFIX).stream()
+        List<String> names = new ArrayList<>(disk.list(PREFIX));
+        for (Draft draft : Draft.values()) {
+            disk.list(draft.start + PREFIX).forEach(name -> names.add(name.substring(draft.start.length())));
+        }
+        return names.stream()
                 .map(NAME::matcher)
                 .filter(Matcher::matches)
                 .map(name -> Integer.valueOf(name.group(1)))

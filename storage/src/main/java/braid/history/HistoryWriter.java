@@ -66,6 +66,12 @@ final class HistoryWriter {
         return begun;
     }
 
+    void deleteDrafts() throws IOException {
+        for (HistoryFile.Draft draft : HistoryFile.Draft.values()) {
+            disk.delete(draft.nameIn(shard));
+        }
+    }
+
     boolean beginRepair(long start) throws IOException {
         disk.create(REPAIRING + HistoryFile.name(shard, start)).close();
         return true;
@@ -258,7 +264,7 @@ final class HistoryWriter {
         } catch (Disk.FullException noRoom) {
             throw noRoom;
         } catch (IOException failure) {
-            if (UnreadablePages.replace(disk, name, "salvaged." + HistoryFile.prefix(shard) + "next")) {
+            if (UnreadablePages.replace(disk, name, HistoryFile.Draft.SALVAGED.nameIn(shard))) {
                 throw new DamageException(start, name, failure);
             }
             throw new IOException("Could not write " + name + ": " + failure.getMessage(), failure);

@@ -183,6 +183,7 @@ final class Inventory {
         files.clear();
         run(
                 () -> {
+                    writer.deleteDrafts();
                     writer.delete(writer.list());
                     return true;
                 },

@@ -212,6 +212,7 @@ public final class Fetch {
         item.awaitsEnd = false;
         item.isBeforeAGap = claim.hasGapAfter(item.asked.offset);
         Partition partition = call.broker().cache.partition(claim);
+        partition.dropErased();
         // A claim that an earlier fetch asked for may not reach this one's offset. The next fetch will ask again.
         if (partition.has(item.asked.offset)) {
             item.position = partition.numbering.positionOf(item.asked.offset);

@@ -272,14 +272,19 @@ final class Partition {
         }
     }
 
-    /** Returns whether anything is left. */
-    boolean sweep() {
+    /** Gives up its batches if a key of the feed has been erased since they were read. */
+    void dropErased() {
         long known = erasures;
         erasures = cache.broker.context.erasuresOf(feed);
         if (erasures != known) {
             List.copyOf(chunks.values()).forEach(this::drop);
             List.copyOf(fillers).forEach(CacheFiller::close);
         }
+    }
+
+    /** Returns whether anything is left. */
+    boolean sweep() {
+        dropErased();
         if (!quiet.isEmpty()) {
             sweepQuiet();
         }

@@ -1,5 +1,8 @@
 package braid.simulation.retention;
 
+import braid.model.TableRetention;
+import braid.host.Disk;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -243,6 +246,77 @@ class ErasedKeysTest extends Story {
     }
 
     @Test
+    void anErasureEndsWhileAnotherShardKeepsMoving() {
+        startWith(3, SMALL.withMoves(Moves.ON));
+        put("ada", SECRET);
+        Table table = people.tables().get(0);
+        int home = shardMap().now().shardAt(table.slotOf(table.partitionOf(ADA)));
+        erase();
+        for (int move = 0; move < 20 && status().state() != ErasureState.ERASED; move++) {
+            List<Integer> others = shardMap().now().shards().stream().filter(shard -> shard != home).toList();
+            world.await(admin().moveShards(others, 1, List.of()));
+            pass(2);
+        }
+
+        assertThat(status().state()).isEqualTo(ErasureState.ERASED);
+        assertThat(filesWith(SECRET)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rewriting.history.%d.next", "salvaged.history.%d.next"})
+    void aDraftThatACrashLeftOfAFormerReplicaGoesToo(String draft) throws IOException {
+        startWith(4, SMALL);
+        writeHistory();
+        int shard = shardMap().now().shardAt(0);
+        SimNode former = leaderOf(shard);
+        world.await(admin().drain(cluster.nodes.indexOf(former)));
+        await(() -> former.node().shards().get(shard) == null);
+        former.host.kill();
+        try (Disk.File file = former.host.disk().create(draft.formatted(shard))) {
+            file.write(0, Bytes.utf8(SECRET));
+            file.sync();
+        }
+        former.host.disk().syncFolder();
+        former.restart();
+        erase();
+        awaitErased();
+
+        assertThat(former.host.disk().list(draft.formatted(shard))).isEmpty();
+    }
+
+    @Test
+    void aKafkaConsumerThatBeginsAfterTheAnswerGetsNoValue() {
+        start(new Plan(3, 2, Policy.DEFAULT, SMALL), 20, 1);
+        world.await(admin().createTable(TABLE, 4, "", 1));
+        for (int i = 0; i < 6; i++) {
+            put("key" + i, SECRET);
+        }
+        for (int i = 0; i < 6; i++) {
+            String key = "key" + i;
+            assertThat(fetch()).anyMatch(record -> record.contains(key + " " + SECRET));
+            world.await(admin().erase(TABLE, Bytes.utf8(key)));
+            assertThat(fetch(1)).isNotEmpty().noneMatch(record -> record.contains(key + " " + SECRET));
+        }
+    }
+
+    @Test
+    void aNoteGoesWithItsOwnTablesChangesThoughAnotherTableKeepsTheFiles() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 20, 1);
+        world.await(admin().createTable(TABLE, 4));
+        world.await(admin().keeping(TableRetention.of(Duration.ofDays(90))).createTable("invoices", 4));
+        world.await(cluster.operator.writer().put("invoices", "first", OTHER));
+        put("ada", SECRET);
+        erase();
+        awaitErased();
+        assertThat(leaderOf(0).node().shards().get(0).erased().all()).isNotEmpty();
+
+        pass(90);
+        assertThat(leaderOf(0).node().shards().get(0).erased().all()).isEmpty();
+        assertThat(filesWith(OTHER)).isNotEmpty();
+        assertThat(filesWith(SECRET)).isEmpty();
+    }
+
+    @Test
     void aPlanIsRefusedOnceItsShardHasEnded() {
         startWith(5, SMALL.withMoves(Moves.ON));
         put("ada", SECRET);
@@ -390,12 +464,16 @@ class ErasedKeysTest extends Story {
 
     /** Returns the first partition's records, each as its offset, timestamp, key and value. */
     private List<String> fetch() {
+        return fetch(1 << 20);
+    }
+
+    private List<String> fetch(int leastBytes) {
         SimKafkaClient client = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         var topic = new FetchTopic()
                 .setTopic(TABLE)
                 .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)));
         var request =
-                new FetchRequestData().setMinBytes(1 << 20).setMaxWaitMs(500).setTopics(List.of(topic));
+                new FetchRequestData().setMinBytes(leastBytes).setMaxWaitMs(500).setTopics(List.of(topic));
         var answer = world.await(client.call(SimNode.kafkaAddressOf(0), request, 12, FetchResponseData.class));
         List<String> records = new ArrayList<>();
         ((MemoryRecords) answer.responses().get(0).partitions().get(0).records())
