@@ -8,7 +8,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +32,34 @@ final class OneTablesTroubleTest extends SourceFixture {
     }
 
     @Test
+    void keysOfOddTypesAreCopiedPastTheFirstChunk() throws Exception {
+        Map<String, String> keys = Map.of(
+                "bit(12)", "i::bit(12)",
+                "int[]", "array[i % 7, i]",
+                "pair", "row(i % 7, i)::pair",
+                "interval day", "i * interval '1 day'",
+                "int4range", "int4range(i, i + 1)");
+        sql("create type pair as (a int, b int)");
+        List<String> tables = new ArrayList<>();
+        for (Map.Entry<String, String> key : keys.entrySet()) {
+            String table = "public.t" + tables.size();
+            boolean temporal = key.getKey().equals("int4range") && number("show server_version_num") >= 180_000;
+            sql("create table %s (g int4range default '[0,1)', k %s, primary key (g, k %s))"
+                    .formatted(table, key.getKey(), temporal ? "without overlaps" : ""));
+            sql("insert into %s (k) select %s from generate_series(1, 2500) i".formatted(table, key.getValue()));
+            tables.add(table);
+        }
+        follow();
+
+        for (String table : tables) {
+            sql("delete from %s where k = (select k from %s limit 1)".formatted(table, table));
+        }
+
+        catchUp();
+        assertThat(tables).allSatisfy(table -> assertThat(sink.rows(table)).hasSize(2499));
+    }
+
+    @Test
     void aCopyThatFailsIsShownAndTriedAgainWhileEverythingElseGoesOn() throws Exception {
         postgres.execute("create schema closed; create type closed.region as enum ('eu');"
                 + "create table a (region closed.region, id int, primary key (region, id)); alter table a owner to app;"
@@ -48,6 +78,20 @@ final class OneTablesTroubleTest extends SourceFixture {
         postgres.execute("grant usage on schema closed to app");
         assertCopied("public.a");
         assertThat(sink.checkpoint().doubts().failedCopies()).isEmpty();
+    }
+
+    @Test
+    void aTableThatTheServerRefusesToPublishIsSuspendedAlone() throws Exception {
+        sql("create table a (id int primary key)");
+        follow();
+        postgres.execute("""
+                create function refuse() returns event_trigger language plpgsql as $$ begin raise 'frozen'; end $$;
+                create event trigger frozen on ddl_command_start when tag in ('ALTER PUBLICATION') execute function refuse()""");
+
+        whileStopped("create table b (id int primary key); insert into a values (1)");
+
+        assertCopied("public.a");
+        assertThat(sink.checkpoint().suspended().get("public.b").reason()).contains("frozen");
     }
 
     @Test
