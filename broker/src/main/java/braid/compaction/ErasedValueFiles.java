@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import java.util.function.IntPredicate;
 import braid.latest.ValueFile;
 import braid.model.Stamps;
 import braid.shard.Shard;
@@ -10,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Finds the files of latest values on this node that may still have an erased value. */
@@ -29,7 +29,8 @@ public final class ErasedValueFiles {
      *
      * @param checkpoints for each shard, a stamp that follows the erasures, and that this node's replica has applied
      */
-    public CompletableFuture<Boolean> remain(Collection<Integer> tables, IntPredicate ofShards, Map<Integer, Long> checkpoints) {
+    public CompletableFuture<Boolean> remain(
+            Collection<Integer> tables, IntPredicate ofShards, Map<Integer, Long> checkpoints) {
         List<ValueFile.Name> coming = copier.underWay();
         return folder.worker()
                 .submit(this::namesOnDisk)

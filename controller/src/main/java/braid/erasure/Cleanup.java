@@ -1,16 +1,15 @@
 package braid.erasure;
 
-import braid.erasure.CleanupProtocol.NoteCleaned;
 import braid.catalog.AdoptedVersion;
-import braid.catalog.ShardNumbers;
 import braid.catalog.Catalog;
-import java.util.Set;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
+import braid.catalog.ShardNumbers;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
 import braid.erasure.CleanupProtocol.CleanNode;
 import braid.erasure.CleanupProtocol.EmptyIntakes;
 import braid.erasure.CleanupProtocol.NodeCleanness;
+import braid.erasure.CleanupProtocol.NoteCleaned;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.peer.Leaders;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,11 +66,14 @@ final class Cleanup {
         if (firstLaterShard == 0) {
             firstLaterShard = nextShard();
         }
-        return checkpointTheRest().thenCompose(all -> askNodes()).thenCompose(this::tellShards).whenComplete((isOver, error) -> {
-            if (error != null && Futures.cause(error) instanceof BraidException refusal) {
-                waitingFor = refusal.getMessage();
-            }
-        });
+        return checkpointTheRest()
+                .thenCompose(all -> askNodes())
+                .thenCompose(this::tellShards)
+                .whenComplete((isOver, error) -> {
+                    if (error != null && Futures.cause(error) instanceof BraidException refusal) {
+                        waitingFor = refusal.getMessage();
+                    }
+                });
     }
 
     String waitingFor() {
@@ -132,7 +135,8 @@ final class Cleanup {
                 id,
                 erasures.stream().map(Erasure::table).distinct().toList(),
                 List.copyOf(checkpoints),
-                !spells.isEmpty(), firstLaterShard);
+                !spells.isEmpty(),
+                firstLaterShard);
         return Futures.all(nodes.stream()
                         .map(node -> Futures.within(
                                 context.loop(), PATIENCE_MICROS, context.peers().call(node, request), SILENT))

@@ -1,6 +1,5 @@
 package braid.erasure;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ErasedKey;
@@ -8,6 +7,7 @@ import braid.peer.ToShard;
 import braid.protocol.ErasureProtocol.ShardEnd;
 import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -38,7 +38,12 @@ public final class CleanupProtocol implements Vocabulary.Protocol {
      * @param firstLaterShard unless 0, the shards from this one on were planned after the erasures, and so have got none of the values
      */
     @Tag(1923)
-    public record CleanNode(long cleanup, List<Integer> tables, List<ShardEnd> checkpoints, boolean isConfirming, @Since(9) int firstLaterShard)
+    public record CleanNode(
+            long cleanup,
+            List<Integer> tables,
+            List<ShardEnd> checkpoints,
+            boolean isConfirming,
+            @Since(9) int firstLaterShard)
             implements Request<NodeCleanness> {
         boolean concerns(int shard) {
             return firstLaterShard == 0 || shard < firstLaterShard;

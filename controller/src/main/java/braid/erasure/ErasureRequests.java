@@ -1,12 +1,12 @@
 package braid.erasure;
 
-import braid.erasure.CleanupProtocol.DropReadBuffers;
-import braid.link.LinkProtocol.Done;
-import braid.catalog.Schema;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
+import braid.catalog.Schema;
+import braid.erasure.CleanupProtocol.DropReadBuffers;
 import braid.erasure.CleanupProtocol.NoteErasure;
 import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
@@ -151,7 +151,8 @@ final class ErasureRequests {
                                 context.peers().call(node, drop).thenApply(done -> List.of(node)),
                                 List.<Integer>of()))
                         .toList())
-                .thenCompose(answered -> dropBuffers(drop, answered.stream().flatMap(List::stream).toList(), rounds - 1));
+                .thenCompose(answered -> dropBuffers(
+                        drop, answered.stream().flatMap(List::stream).toList(), rounds - 1));
     }
 
     private void putOnRecord(Draft draft, Erasure erasure) {

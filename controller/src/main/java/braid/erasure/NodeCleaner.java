@@ -1,13 +1,13 @@
 package braid.erasure;
 
-import braid.erasure.CleanupProtocol.DropReadBuffers;
-import braid.link.LinkProtocol.Done;
 import braid.catalog.Catalog;
 import braid.compaction.ErasedValueFiles;
 import braid.erasure.CleanupProtocol.CleanNode;
+import braid.erasure.CleanupProtocol.DropReadBuffers;
 import braid.erasure.CleanupProtocol.NodeCleanness;
 import braid.history.History;
 import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
 import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Words;
@@ -50,7 +50,9 @@ final class NodeCleaner {
         shards.observe(new Shards.Observer() {
             @Override
             public void onRemoved(Shard shard) {
-                if (purge != null && purge.request.concerns(shard.id()) && !(isPurged && purge.replicas.contains(shard))) {
+                if (purge != null
+                        && purge.request.concerns(shard.id())
+                        && !(isPurged && purge.replicas.contains(shard))) {
                     purge = null;
                 }
             }

@@ -24,9 +24,11 @@ public final class ReadBuffers {
     public long dropsOf(Feed feed) {
         return dropsByTable.isEmpty()
                 ? 0
-                : dropsByFeed.computeIfAbsent(feed.id(), id -> feed.tables().stream()
-                        .mapToLong(table -> dropsByTable.getOrDefault(table.id(), 0L))
-                        .sum());
+                : dropsByFeed.computeIfAbsent(
+                        feed.id(),
+                        id -> feed.tables().stream()
+                                .mapToLong(table -> dropsByTable.getOrDefault(table.id(), 0L))
+                                .sum());
     }
 
     void drop(int table, long throughStamp) {

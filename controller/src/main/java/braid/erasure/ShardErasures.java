@@ -1,34 +1,35 @@
 package braid.erasure;
 
-import braid.erasure.CleanupProtocol.NoteCleaned;
-import braid.shard.RegisterRoom;
-import braid.wire.Records;
-import braid.wire.Bytes;
-import braid.model.TableStamps;
-import java.util.TreeSet;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import braid.catalog.Catalog;
 import braid.compaction.TableValues;
 import braid.erasure.CleanupProtocol.CheckpointErasures;
 import braid.erasure.CleanupProtocol.EmptyIntakes;
+import braid.erasure.CleanupProtocol.NoteCleaned;
 import braid.erasure.CleanupProtocol.NoteErasure;
 import braid.history.History;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.ErasedKeys;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.shard.Command;
 import braid.shard.ErasedKeyNotes;
+import braid.shard.RegisterRoom;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.topic.producer.TrimNotices;
+import braid.wire.Bytes;
+import braid.wire.Records;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** A shard leader's part in erasures: it logs them, has its replicas checkpoint, and removes the notes that retention has passed. */
@@ -67,7 +68,8 @@ final class ShardErasures {
                                 noted.key().through(),
                                 lastStamps.computeIfAbsent(noted.key().table(), shard.logs()::lastStampOf))
                         <= (noted.stamp() <= cleaned
-                                ? requireNonNullElse(starts.floor(trims.of(noted.key().table())), starts.first())
+                                ? requireNonNullElse(
+                                        starts.floor(trims.of(noted.key().table())), starts.first())
                                 : starts.first()))
                 .limit(REMOVALS_AT_ONCE)
                 .filter(noted -> new TableValues(shard, noted.key().table()).arePast(noted, catalog))

@@ -1,8 +1,5 @@
 package braid.simulation.retention;
 
-import braid.model.TableRetention;
-import braid.host.Disk;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -14,6 +11,7 @@ import braid.client.Start;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.host.Disk;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -22,6 +20,7 @@ import braid.model.Partitioner;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Table;
+import braid.model.TableRetention;
 import braid.protocol.ErasureProtocol.Erase;
 import braid.protocol.ErasureProtocol.ErasurePlan;
 import braid.protocol.ErasureProtocol.ErasureState;
@@ -38,6 +37,7 @@ import braid.simulation.StoredText;
 import braid.simulation.Story;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -253,7 +253,9 @@ class ErasedKeysTest extends Story {
         int home = shardMap().now().shardAt(table.slotOf(table.partitionOf(ADA)));
         erase();
         for (int move = 0; move < 20 && status().state() != ErasureState.ERASED; move++) {
-            List<Integer> others = shardMap().now().shards().stream().filter(shard -> shard != home).toList();
+            List<Integer> others = shardMap().now().shards().stream()
+                    .filter(shard -> shard != home)
+                    .toList();
             world.await(admin().moveShards(others, 1, List.of()));
             pass(2);
         }
