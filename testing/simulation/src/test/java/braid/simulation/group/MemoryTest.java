@@ -92,7 +92,7 @@ class MemoryTest {
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         rig.world.await(groups.checkpoints("grown", "narrow", Start.earliest()));
         restartWith(SMALL_HEAP);
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+        resizeWithoutRoom();
 
         assertThat(rig.world.await(groups.show("grown")).streams()).hasSize(48);
         rig.world.await(groups.drop("grown"));
@@ -122,7 +122,7 @@ class MemoryTest {
         rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
         List<String> names = IntStream.range(0, 500).mapToObj(i -> "grown" + i).toList();
         names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+        resizeWithoutRoom();
         names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
 
         rig.world.await(write(stored, 100_000));
@@ -135,7 +135,7 @@ class MemoryTest {
         GroupOptions options = GroupOptions.of("grown", "narrow").startingAt(Start.earliest());
         GroupWorker worker = rig.world.await(rig.client.joinAsync(options));
         restartWith(8 << 20);
-        rig.world.await(rig.client.admin().resize("narrow", 48));
+        resizeWithoutRoom();
         rig.runFor(30_000);
 
         assertThatThrownBy(() -> {
@@ -152,6 +152,26 @@ class MemoryTest {
         IntStream.range(0, MANY / 2).forEach(number -> rig.world.await(groups.drop("g" + number)));
         rig.runFor(2000);
         rig.world.await(rig.client.joinAsync(options));
+    }
+
+    @Test
+    void aResizeThatWouldLeaveAGroupWithoutRoomIsRefusedAndEndsNoWorker() {
+        assertThat(fill()).isEqualTo(MANY);
+        rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
+        rig.world.await(rig.client.admin().createFeed("unread", List.of("orders"), 1));
+        GroupWorker worker = rig.world.await(
+                rig.client.joinAsync(GroupOptions.of("grown", "narrow").startingAt(Start.earliest())));
+        restartWith(8 << 20);
+
+        rig.assertRefused(
+                ErrorCode.TOO_LARGE, "heap of 8 MiB", rig.client.admin().resize("narrow", 48));
+        rig.world.await(rig.client.admin().resize("unread", 48));
+
+        rig.runFor(5_000);
+        assertThat(worker.poll()).isNull();
+        IntStream.range(0, MANY / 2).forEach(number -> rig.world.await(groups.drop("g" + number)));
+        rig.runFor(2000);
+        rig.world.await(rig.client.admin().resize("narrow", 48));
     }
 
     @Test
@@ -183,6 +203,16 @@ class MemoryTest {
 
         assertThat(rig.world.await(rig.client.call(new Diagnose())).groups()).isEqualTo(made + 1);
         assertThat(Collections.max(askedAt.values())).isLessThan(20);
+    }
+
+    /** Resizes a feed whose groups lose their room just after the resize has been admitted. */
+    private void resizeWithoutRoom() {
+        long heapBytes = rig.host(0).heapBytes();
+        IntStream.range(0, 3).forEach(node -> rig.host(node).setHeapBytes(1L << 30));
+        var resize = rig.client.admin().resize("narrow", 48);
+        rig.world.runUntil(rig::hasProposal);
+        IntStream.range(0, 3).forEach(node -> rig.host(node).setHeapBytes(heapBytes));
+        rig.world.await(resize);
     }
 
     private void restartWith(long heapBytes) {
