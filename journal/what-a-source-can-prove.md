@@ -30,6 +30,6 @@ One budget for everything would deadlock: a source holds its chunk until the mar
 
 `SourceModelTest` plays seeded steps against three nodes and a real server, while three writers run. A trigger enters each write in a ledger that the source does not follow, and the oracle holds the feed to that ledger.
 
-Its hard part is the excuse for a missing change. Notices alone cannot be one, or a source that suspends everything would pass. Steps alone cannot either, or a silent gap would. So a gap runs from a step that can cause one to the table's next definition, and one table is never migrated.
+Its hard part is the excuse for a missing change. Notices alone cannot be one, or a source that suspends everything would pass. Steps alone cannot either, or a silent gap would. So a gap runs from a step that can cause one, or from a suspension, to the table's next definition; each notice needs a step as its cause; and one table is never altered. Two first forms raised false alarms. A marker's time is earlier than its place in the log, so a gap ends at a place. And a definition can stem from a survey before the step, so it counts only after another marker.
 
 It has no forced recovery, erasure or mirror among its steps, and its standby is one that never answers. The seed fixes the steps but not their timing, so a failure may need several runs to show again.

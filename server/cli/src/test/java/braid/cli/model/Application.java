@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /** The database's tables and their writers. A trigger enters each write in a ledger, which the source does not follow. */
 final class Application {
-    /** No migration touches it, so only a repair excuses a change of it. */
+    /** It is never altered, so it has hardly any gaps. */
     static final String STEADY = "steady";
 
     static final String PARTS = "parts";

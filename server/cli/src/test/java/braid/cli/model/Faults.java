@@ -168,14 +168,13 @@ final class Faults {
         long heard = rig.hearAll();
         rig.braid.await(rig.sources().drop(rig.status(), false));
         run.linger();
-        long added = History.now();
+        rig.onCause("", Effect.NEW_SLOT, heard);
         rig.add();
-        rig.causes.add(new History.Cause("", Effect.GAP, heard, added));
         rig.hearAll();
     }
 
     private void repair(long heard) throws Exception {
-        rig.onCause("", Effect.GAP, heard);
+        rig.onCause("", Effect.NEW_SLOT, heard);
         rig.steer(Steering.REPAIR);
         rig.hearAll();
     }

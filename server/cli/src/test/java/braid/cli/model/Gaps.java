@@ -5,33 +5,41 @@ import braid.cli.model.History.Effect;
 import braid.cli.model.History.Entry;
 import braid.cli.model.History.Seen;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 
-/** The times in which one table's changes may be missing: from a step that can cause that, until the source defines the table anew. */
+/**
+ * The times in which one table's changes may be missing. Each begins with a step that can cause that, or with a suspension, and
+ * ends where the source defines the table anew. Without such a definition there is no gap.
+ */
 final class Gaps {
-    private record Gap(long from, long to, long toLsn) {}
+    private record Gap(long from, Seen define) {}
 
     private final List<Gap> gaps = new ArrayList<>();
+    private final List<Seen> defines = new ArrayList<>();
+
+    /** The times of those markers that a reader can tell. */
+    private final NavigableSet<Long> markers = new TreeSet<>();
 
     Gaps(String table, History history) {
-        Map<Long, Long> defines = history.feed().stream()
-                .filter(seen ->
-                        seen.table().equals(History.NOTICES) && seen.op().equals("define"))
-                .filter(seen -> tableOf(seen).equals(table))
-                .collect(Collectors.toMap(
-                        Seen::committedAt, seen -> seen.json().at("/source/lsn").asLong(), Math::max));
-        List<Cause> causes = history.causes().stream()
-                .filter(cause -> cause.concerns(table))
-                .sorted(Comparator.comparingLong(Cause::from))
-                .toList();
-        for (int i = 0; i < causes.size(); i++) {
-            if (causes.get(i).effect() != Effect.NOTICE) {
-                long end = endOf(causes, i, defines.keySet());
-                gaps.add(new Gap(causes.get(i).from(), end, defines.getOrDefault(end, 0L)));
+        Map<String, Long> suspendedAt = new HashMap<>();
+        for (Seen seen : history.feed()) {
+            if (seen.table().equals(History.PROGRESS)) {
+                markers.add(History.throughOf(seen.json()));
+            } else if (seen.op().equals("r") || seen.op().equals("define")) {
+                markers.add(seen.committedAt());
+            }
+            if (seen.table().equals(History.NOTICES) && tableOf(seen).equals(table)) {
+                onNotice(seen, suspendedAt);
+            }
+        }
+        for (Cause cause : history.causes()) {
+            if (cause.concerns(table) && (cause.effect() == Effect.GAP || cause.effect() == Effect.NEW_SLOT)) {
+                answerTo(cause).ifPresent(define -> gaps.add(new Gap(cause.from(), define)));
             }
         }
     }
@@ -41,31 +49,37 @@ final class Gaps {
     }
 
     boolean excuse(Entry entry) {
-        return gaps.stream().anyMatch(gap -> gap.from <= entry.returnedAt() && entry.beganAtLsn() < gap.toLsn);
+        return gaps.stream()
+                .anyMatch(gap -> gap.from <= entry.returnedAt()
+                        && entry.beganAtLsn() < gap.define.json().at("/source/lsn").asLong());
     }
 
     boolean include(long time) {
-        return gaps.stream().anyMatch(gap -> gap.from <= time && time <= gap.to);
+        return gaps.stream().anyMatch(gap -> gap.from <= time && time <= gap.define.committedAt());
+    }
+
+    private void onNotice(Seen notice, Map<String, Long> suspendedAt) {
+        if (notice.op().equals("suspend")) {
+            suspendedAt.putIfAbsent(notice.key(), notice.committedAt());
+        } else if (notice.op().equals("define")) {
+            defines.add(notice);
+            Optional.ofNullable(suspendedAt.remove(notice.key())).ifPresent(from -> gaps.add(new Gap(from, notice)));
+        }
     }
 
     /**
-     * Returns the time of the last definition before the next cause, or 0 if the gap was never announced. A single definition can stem
-     * from a survey that came before the cause, so if an earlier cause may still have been unanswered, the gap lasts through the next.
+     * Returns the first definition whose survey surely came after the cause, or else the last one. A source's rounds follow each
+     * other, so a survey is later than any earlier marker.
      */
-    private static long endOf(List<Cause> causes, int index, Set<Long> defines) {
-        Cause cause = causes.get(index);
-        boolean ambiguous = index > 0 && lastIn(defines, causes.get(index - 1).to(), cause.from()) == 0;
-        for (int next = index + 1; next < causes.size(); next++) {
-            long end = lastIn(defines, cause.to(), causes.get(next).from());
-            if (end != 0 && !ambiguous) {
-                return end;
-            }
-            ambiguous &= end == 0;
-        }
-        return lastIn(defines, cause.from(), Long.MAX_VALUE);
-    }
-
-    private static long lastIn(Set<Long> times, long from, long to) {
-        return times.stream().filter(time -> from <= time && time < to).reduce(0L, Math::max);
+    private Optional<Seen> answerTo(Cause cause) {
+        long surelyAfter = cause.effect() == Effect.NEW_SLOT
+                ? cause.to()
+                : Optional.ofNullable(markers.higher(cause.to())).orElse(Long.MAX_VALUE);
+        return defines.stream()
+                .filter(define -> define.committedAt() > surelyAfter)
+                .findFirst()
+                .or(() -> defines.stream()
+                        .filter(define -> define.committedAt() >= cause.from())
+                        .reduce((earlier, later) -> later));
     }
 }

@@ -57,7 +57,9 @@ record History(
         NOTICE,
         /** Changes may be left to a copy, if that is announced. */
         GAP,
-        /** Also, the database has taken back all that it committed in this time. */
+        /** The same, up to the first survey of a source that is added or repaired when this time ends. */
+        NEW_SLOT,
+        /** The database has taken back all that it committed in this time. */
         UNDONE
     }
 

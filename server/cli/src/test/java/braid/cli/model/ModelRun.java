@@ -44,7 +44,7 @@ final class ModelRun {
     History play(List<Step> steps, Optional<Program> release) throws Exception {
         application.startWriters(seed);
         try {
-            rig.onCause("", Effect.GAP, 0);
+            rig.onCause("", Effect.NEW_SLOT, 0);
             rig.add();
             rig.hearAll();
             if (release.isPresent()) {
