@@ -51,7 +51,8 @@ final class Gaps {
     boolean excuse(Entry entry) {
         return gaps.stream()
                 .anyMatch(gap -> gap.from <= entry.returnedAt()
-                        && entry.beganAtLsn() < gap.define.json().at("/source/lsn").asLong());
+                        && entry.beganAtLsn()
+                                < gap.define.json().at("/source/lsn").asLong());
     }
 
     boolean include(long time) {
