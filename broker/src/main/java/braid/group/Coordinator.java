@@ -120,7 +120,7 @@ final class Coordinator {
     CompletableFuture<Void> edit(GroupAuthorizer permit, GroupRegister.Edit edit) {
         return register.edit(group -> {
             permit.check(group);
-            GroupRecord edited = permit.adopting(group, edit.apply(group));
+            GroupRecord edited = edit.apply(group);
             return group == null && edited != null ? stops.created(edited) : edited;
         });
     }

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param token null in a cluster without security, and for a node's own requests
  */
 record GroupAuthorizer(@Nullable Token token, ToGroup request) {
-    /** Returns the owner of a group that this request makes. One that an admin of the cluster declares goes to its first consumer. */
+    /** Returns the owner of a group that this request makes. One that an admin of the cluster declares has none yet. */
     String owner() {
         return token == null || (request instanceof DeclareGroup && token.mayEverywhere(Level.ADMIN))
                 ? ""
@@ -36,6 +37,7 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
         boolean manages = request instanceof SeekGroup
                 || request instanceof SkipChange
                 || request instanceof DropGroup
+                || request instanceof SetGroupOwner
                 || request instanceof DeclareGroup;
         if (token == null
                 || (isOfFrontends() && group != null)
@@ -43,16 +45,13 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
                 || ((manages || request instanceof GetGroupTicket) && token.mayEverywhere(Level.ADMIN))) {
             return;
         }
-        boolean owned = group != null && !group.owner().isEmpty();
-        if (group != null && owned && !group.owner().equals(token.owner())) {
-            throw forbidden("belongs to '%s', and this token to '%s'. Use another name."
-                    .formatted(group.owner(), token.owner()));
-        }
-        if (group != null && !owned && manages) {
-            throw forbidden("has no owner, so only a token with --admin '*' may move or drop it.");
+        if (group != null && !token.owns(request.group(), group.owner())) {
+            throw forbidden(group.owner().isEmpty()
+                    ? "has no owner yet. Ask an admin to run 'braid group set' on it with --owner %s.".formatted(token.owner())
+                    : "belongs to '%s', and this token to '%s'. Use another name.".formatted(group.owner(), token.owner()));
         }
         // An owner's tokens share a Kafka group, and each may read other topics of it.
-        boolean isShared = group != null && owned && group.kind() == Kind.KAFKA && !manages;
+        boolean isShared = group != null && group.kind() == Kind.KAFKA && !manages;
         List<String> feeds = feedsOf(group);
         if (!token.maySomewhere(Level.READ)
                 || !(isShared ? mayReadAny(feeds) : feeds.stream().allMatch(this::mayRead))) {
@@ -66,19 +65,6 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
                 || !closedOffsetsOf(before).equals(closedOffsetsOf(after))) {
             throw notAReader();
         }
-    }
-
-    /** Gives a group from before security to the first owner that changes it. An admin of the cluster takes none. */
-    @Nullable
-    GroupRecord adopting(@Nullable GroupRecord before, @Nullable GroupRecord after) {
-        return token != null
-                        && !token.mayEverywhere(Level.ADMIN)
-                        && !isOfFrontends()
-                        && after != null
-                        && after.owner().isEmpty()
-                        && !after.equals(before)
-                ? after.withOwner(token.owner())
-                : after;
     }
 
     /** A Kafka frontend stores a group in its own name if that needs the rights of several of its callers. */

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.group.CoordinatorProtocol.PeekGroups;
@@ -77,6 +78,7 @@ public final class GroupRouter {
         groups.passAndMeasure(SkipChange.class);
         groups.passAndMeasure(DeclareGroup.class);
         groups.passAndMeasure(DropGroup.class);
+        groups.passAndMeasure(SetGroupOwner.class);
         context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list));
     }
 

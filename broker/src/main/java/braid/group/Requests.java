@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
@@ -147,6 +148,8 @@ final class Requests {
                     .thenCompose(fresh -> skip(coordinators.of(shards.led(shard.id()), name), skip, permit));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
+        } else if (request instanceof SetGroupOwner set) {
+            return setOwner(coordinator, set, permit);
         } else if (request instanceof GetGroupTicket) {
             return ticket(coordinator, permit);
         } else if (request instanceof KeepKafkaGroup) {
@@ -322,6 +325,16 @@ final class Requests {
             }
             coordinator.admitOnce(drop.ticket());
             return null;
+        });
+    }
+
+    private CompletableFuture<GroupStatus> setOwner(Coordinator coordinator, SetGroupOwner set, GroupAuthorizer permit) {
+        Edits.checkName("owner", set.owner());
+        return manage(coordinator, permit, group -> Edits.inactive(group, set.group()).withOwner(set.owner()), (before, after) -> {
+            if (!after.equals(before)) {
+                coordinator.admitOnce(set.ticket());
+            }
+            return after;
         });
     }
 

@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.model.Right.Level;
+import braid.protocol.SecurityProtocol.WhoAmI;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -229,6 +231,15 @@ public final class Admin {
     /** Returns those of some tables that keep their latest values. */
     public CompletableFuture<List<String>> tablesKeepingLatest(List<String> among) {
         return client.call(new ListKeptTables(among)).thenApply(KeptTables::tables);
+    }
+
+    /** Returns whether lists of groups, also those of previews, leave out other owners' groups. A cluster without tokens refuses the question. */
+    public CompletableFuture<Boolean> areGroupsHidden() {
+        return client.call(new WhoAmI())
+                .thenApply(identity -> !identity.token().mayEverywhere(Level.SEE))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.INVALID_ARGUMENT)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** Returns the retention of each of some tables. A feed of several has the least of theirs. */

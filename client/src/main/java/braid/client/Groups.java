@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
@@ -184,6 +185,11 @@ public final class Groups {
                     group,
                     ticket -> new SeekGroup(group, feed, null, List.of(), List.of(), checkpoints, false, ticket));
         });
+    }
+
+    /** Gives a group without workers to the tokens of an owner. It takes an admin of the cluster. */
+    public CompletableFuture<GroupStatus> setOwner(String group, String owner) {
+        return change(group, ticket -> new SetGroupOwner(group, owner, ticket));
     }
 
     /** Forgets a group, and returns it as it was. */

@@ -283,7 +283,7 @@ final class TokenGuard implements Access {
         if (reply instanceof GroupList all && !token.mayEverywhere(Level.SEE)) {
             return new GroupList(
                     all.groups().stream()
-                            .filter(group -> group.owner().equals(token.owner()))
+                            .filter(group -> token.owns(group.name(), group.owner()))
                             .filter(group -> group.feeds().isEmpty()
                                     || group.feeds().stream().anyMatch(feed -> token.may(Level.SEE, feed)))
                             .map(group -> withVisibleFeeds(token, group))

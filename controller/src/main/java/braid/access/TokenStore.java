@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tokens in the catalog. A revoked one stays for some minutes, so that its holder is told why it is refused.
+ * The tokens in the catalog. A revoked one is listed for some minutes. Then only its name and hash stay, so that neither is used again.
  */
 final class TokenStore {
     /** By node. Hosts that were set up apart have different first tokens, and a list or a revocation must cover all. */
@@ -51,7 +51,7 @@ final class TokenStore {
     private final Security security;
     private final Suspension suspension;
 
-    private Set<String> revokedLastRound = Set.of();
+    private Set<Token> revokedLastRound = Set.of();
 
     TokenStore(Catalog catalog, Security security, Suspension suspension) {
         this.catalog = catalog;
@@ -105,18 +105,21 @@ final class TokenStore {
         return Stream.concat(Stream.of(own), declared).distinct();
     }
 
-    /** A first token is in the nodes' own files, so only its record here keeps it revoked. */
+    private static boolean isForgotten(Token token) {
+        return token.rights().isEmpty();
+    }
+
+    /** A first token is in the nodes' own files, and stays listed. */
     private CompletableFuture<?> forgetRevoked(Editor editor) {
-        List<String> revoked = catalog.all(TOKEN, "").stream()
+        List<Token> revoked = catalog.all(TOKEN, "").stream()
                 .filter(token ->
-                        token.revoked() && !token.name().equals(security.first().name()))
-                .map(Token::hash)
+                        token.revoked() && !isForgotten(token) && !token.name().equals(security.first().name()))
                 .toList();
-        List<String> due = revoked.stream().filter(revokedLastRound::contains).toList();
+        List<Token> due = revoked.stream().filter(revokedLastRound::contains).toList();
         revokedLastRound = Set.copyOf(revoked);
         return due.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : editor.edit(draft -> due.forEach(hash -> draft.remove(TOKEN, hash)));
+                : editor.edit(draft -> due.forEach(token -> draft.put(TOKEN, token.hash(), new Token(token.name(), "", token.hash(), List.of(), true))));
     }
 
     /** Returns the token with a hash, as this node's copy of the catalog has it. */
@@ -150,6 +153,7 @@ final class TokenStore {
 
     private List<Token> all() {
         List<Token> tokens = new ArrayList<>(catalog.all(TOKEN, ""));
+        tokens.removeIf(TokenStore::isForgotten);
         firstTokens().filter(first -> catalog.get(TOKEN, first.hash()) == null).forEach(tokens::add);
         tokens.sort(Comparator.comparing(Token::name));
         return tokens;
@@ -161,7 +165,7 @@ final class TokenStore {
         if (all.contains(token)) {
             return;
         }
-        if (all.stream()
+        if (Stream.concat(all.stream(), catalog.all(TOKEN, "").stream())
                 .anyMatch(other ->
                         other.name().equals(token.name()) || other.hash().equals(token.hash()))) {
             throw new BraidException(

@@ -52,13 +52,15 @@ final class RevokedTokensTest {
     }
 
     @Test
-    void aRevokedTokenIsForgottenAndStaysRefused() {
+    void aRevokedTokenLeavesTheListAndStaysRefusedAndKeepsItsName() {
         String secret = world.await(admin.tokens().create("leaver", "leaver", EVERYTHING));
         world.await(admin.tokens().revoke("leaver"));
 
         world.runFor(A_WHILE);
 
         assertThat(world.await(admin.tokens().list())).extracting(Token::name).containsExactly("first");
+        assertThatThrownBy(() -> world.await(admin.tokens().create("leaver", "leaver", EVERYTHING)))
+                .hasMessageContaining("There is or was a token 'leaver'");
         assertRefused(secret);
     }
 

@@ -24,6 +24,14 @@ public record Token(String name, String owner, String hash, List<Right> rights, 
     /** Stands for every client of a cluster without security. */
     public static final Token ANYONE = forEverything("", "", Level.ADMIN);
 
+    /**
+     * Returns whether the token may use a group. One from before security, or that an admin has declared, has no owner. It is then for the
+     * owner that has its name, and for the cluster's admins, but never for whoever comes first.
+     */
+    public boolean owns(String group, String groupOwner) {
+        return groupOwner.isEmpty() ? owner.equals(group) || mayEverywhere(Level.ADMIN) : owner.equals(groupOwner);
+    }
+
     /** Returns a token that is its own owner, with one right on every table and feed. */
     public static Token forEverything(String name, String hash, Level level) {
         return new Token(name, name, hash, List.of(new Right(level, Right.EVERY_NAME)), false);

@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Cursor;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups. Tags 180 to 199, 1080 and 1160.
+ * Groups. Tags 180 to 199, 1080, 1160 and 2250.
  *
  * <p>A worker joins, and from then on always has a {@link Sync} open. Each one says all that the worker knows, and each
  * answer all that it must know, so any of them may be lost, late or repeated.
@@ -372,6 +373,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(187)
     public record DropGroup(String group, boolean preview, GroupTicket ticket)
             implements Request<GroupStatus>, ToGroup {}
+
+    /** Gives a group without workers to the tokens of an owner. */
+    @Tag(2250)
+    @Since(9)
+    public record SetGroupOwner(String group, String owner, GroupTicket ticket) implements Request<GroupStatus>, ToGroup {}
 
     /** Makes a group pass over one change, with or without workers. Answers with the group as it is, or would be, then. */
     @Tag(1160)

@@ -1,5 +1,7 @@
 package braid.json;
 
+import java.util.concurrent.CompletableFuture;
+import braid.client.Admin;
 import java.util.List;
 
 /**
@@ -7,5 +9,12 @@ import java.util.List;
  *
  * @param uncountedShards those that did not answer, and whose changes are left out
  * @param groups those that can then read no further
+ * @param groupsHidden whether that list leaves out other owners' groups
  */
-public record RemovalView(long changes, List<Integer> uncountedShards, List<String> groups) {}
+public record RemovalView(long changes, List<Integer> uncountedShards, List<String> groups, boolean groupsHidden) {
+    static CompletableFuture<RemovalView> of(
+            Admin admin, long changes, List<Integer> uncountedShards, CompletableFuture<List<String>> groups) {
+        return groups.thenCombine(
+                admin.areGroupsHidden(), (names, hidden) -> new RemovalView(changes, uncountedShards, names, hidden));
+    }
+}

@@ -48,12 +48,10 @@ public record TableChangeView(
                         .thenApply(change -> change);
         return previewed.thenCompose(change -> change == null || !change.shortens()
                 ? apply(client, admin, asked, change, null)
-                : admin.groupsExpiredBy(change).thenCompose(groups -> {
-                    RemovalView removes = new RemovalView(change.changes(), change.uncountedShards(), groups);
-                    return asked.force
-                            ? apply(client, admin, asked, change, removes)
-                            : look(client.describe(asked.table), admin, false, removes);
-                }));
+                : RemovalView.of(admin, change.changes(), change.uncountedShards(), admin.groupsExpiredBy(change))
+                        .thenCompose(removes -> asked.force
+                                ? apply(client, admin, asked, change, removes)
+                                : look(client.describe(asked.table), admin, false, removes)));
     }
 
     /** The retention comes last, so that history stays if another part is refused, and no value goes before it is kept. */

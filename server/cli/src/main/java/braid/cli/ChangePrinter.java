@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /** Prints one line for each change. */
 final class ChangePrinter {
     /** What would break a line in two, or be taken by a terminal as an order. */
-    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\u2028\\u2029]");
+
 
     private final PrintStream out;
     private final boolean json;
@@ -90,11 +90,7 @@ final class ChangePrinter {
         if (isPrintableAscii(bytes)) {
             lines.writeRaw(bytes);
         } else if (writer.isText(bytes)) {
-            append(CONTROL.matcher(bytes.text()).replaceAll(control -> switch (control.group()) {
-                case "\n" -> "\\\\n";
-                case "\t" -> "\\\\t";
-                default -> "\\\\u%04x".formatted((int) control.group().charAt(0));
-            }));
+            append(Output.escaped(bytes.text()));
         } else {
             append("base64:" + Base64.getEncoder().encodeToString(bytes.copy()));
         }

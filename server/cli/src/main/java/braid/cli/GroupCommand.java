@@ -34,10 +34,16 @@ import picocli.CommandLine.Parameters;
             GroupCommand.Seek.class,
             GroupSkipCommand.class,
             GroupCommand.Resume.class,
+            GroupCommand.SetOwner.class,
             GroupCommand.Drop.class,
             GroupCommand.AcceptNew.class
         })
 final class GroupCommand {
+    /** Returns the line that follows a list of groups which may be incomplete. */
+    static String noteIf(boolean groupsHidden) {
+        return groupsHidden ? "\nThis token does not see the groups of other owners, which may be concerned too." : "";
+    }
+
     @Command(name = "list", description = "List the groups.", footer = "  braid group list")
     static final class ListAll extends ClientCommand {
         @Override
@@ -231,10 +237,11 @@ final class GroupCommand {
                     .filter(group -> group.stopped() || (!names.isEmpty() && group.kind() == Kind.OWN_CURSORS))
                     .map(GroupSummary::name)
                     .toList();
+            String note = noteIf(names.isEmpty() && client.await(client.admin().areGroupsHidden()));
             if (stopped.isEmpty()) {
                 output().print(
                                 new Resumed(force, stopped),
-                                names.isEmpty() ? "No group is stopped." : "None of these is stopped.");
+                                (names.isEmpty() ? "No group is stopped." : "None of these is stopped.") + note);
             } else if (force) {
                 resume(
                         client,
@@ -245,7 +252,7 @@ final class GroupCommand {
                 output().print(
                                 new Resumed(false, stopped),
                                 "These groups may have processed changes that are lost:\n  "
-                                        + String.join("\n  ", stopped)
+                                        + String.join("\n  ", stopped) + note
                                         + "\nNothing has changed. Check their copies, repeat any seek or drop that was lost, then add --force.");
             }
         }
@@ -279,6 +286,24 @@ final class GroupCommand {
             if (code != null) {
                 throw new BraidException(code, "These groups are still stopped:" + refusals);
             }
+        }
+    }
+
+    @Command(
+            name = "set",
+            description = "Give a group to the tokens of an owner. Its workers must be stopped.",
+            footer = "  braid group set billing --owner finance")
+    static final class SetOwner extends ClientCommand {
+        @Parameters(paramLabel = "GROUP", description = "The group's name.")
+        String name = "";
+
+        @Option(names = "--owner", required = true, description = "The owner, as 'braid token list' shows it.")
+        String owner = "";
+
+        @Override
+        void run(BraidClient client) {
+            GroupView group = GroupView.of(client.await(client.groups().setOwner(name, owner)));
+            output().print(group, "Group '%s' belongs to '%s'.".formatted(name, owner));
         }
     }
 

@@ -37,6 +37,7 @@ final class RetentionOptions {
                         ? ""
                         : "\nGroups that " + (applied ? "" : "would ") + fateOfGroups + ": "
                                 + String.join(", ", removes.groups()))
+                + GroupCommand.noteIf(removes.groupsHidden())
                 + (applied ? "" : "\nNothing was changed. Add --force to do it.");
     }
 }

@@ -20,7 +20,7 @@ final class SourceText {
     static String of(SourceView source) {
         StringBuilder text = new StringBuilder(table(List.of(source)));
         if (source.problem() != null) {
-            text.append('\n').append(source.problem()).append('\n');
+            text.append('\n').append(Output.escaped(source.problem())).append('\n');
         }
         if (!source.captured().isEmpty()) {
             text.append('\n')

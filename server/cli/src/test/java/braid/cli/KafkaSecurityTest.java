@@ -1,5 +1,7 @@
 package braid.cli;
 
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.Use;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -205,6 +207,21 @@ final class KafkaSecurityTest extends SecuredFixture {
             writer.assign(partitions);
             partitions.forEach(partition -> writer.seek(partition, 0));
             assertThatThrownBy(() -> firstValue(writer)).isInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void whatAConsumerReadsCountsAgainstItsToken() {
+        var key = cluster.token(Level.READ, "wages");
+        try (var consumer = consumer(key.secret(), Map.of())) {
+            consumer.assign(consumer.partitionsFor("wages").stream()
+                    .map(partition -> new TopicPartition("wages", partition.partition()))
+                    .toList());
+            while (cluster.admin.call(new Diagnose()).join().heaviest().stream()
+                    .noneMatch(use -> use.resource() == Use.Resource.READS && use.tenant().equals(Use.Tenant.token(key.name())))) {
+                cluster.admin.writer().put("wages", "ada", "paid").join();
+                consumer.poll(Duration.ofMillis(100));
+            }
         }
     }
 

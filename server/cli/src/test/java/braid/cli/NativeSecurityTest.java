@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import static braid.cli.SecuredCluster.PATIENCE;
 import static braid.cli.SecuredCluster.assertRefused;
 import static braid.model.ErrorCode.ALREADY_EXISTS;
@@ -245,6 +246,40 @@ final class NativeSecurityTest extends SecuredFixture {
                 .extracting(GroupSummary::name)
                 .containsExactly("index");
         cluster.admin.groups().drop("index").join();
+    }
+
+    @Test
+    void aGroupWithoutAnOwnerIsItsNamesakesUntilAnAdminNamesAnother() {
+        List<Right> rights = List.of(new Right(Level.READ, "orders"));
+        BraidClient namesake = cluster.connect(cluster.token("ledger", rights));
+        BraidClient other = cluster.connect(cluster.token("finance", rights));
+        cluster.admin.groups().declare("ledger", "orders", Start.latest()).join();
+
+        assertRefused(FORBIDDEN, "braid group set", () -> other.call(new ReadKafkaGroup("ledger")).join());
+        namesake.call(new ReadKafkaGroup("ledger")).join();
+        assertThat(namesake.groups().list().join()).extracting(GroupSummary::name).containsExactly("ledger");
+        assertRefused(FORBIDDEN, "admin", () -> namesake.groups().setOwner("ledger", "finance").join());
+
+        cluster.admin.groups().setOwner("ledger", "finance").join();
+
+        assertThat(other.call(new ReadKafkaGroup("ledger")).join().offsets()).isNotEmpty();
+        assertRefused(FORBIDDEN, "belongs to 'finance'", () -> namesake.call(new ReadKafkaGroup("ledger")).join());
+        cluster.admin.groups().drop("ledger").join();
+    }
+
+    @Test
+    void aPreviewSaysThatItLeavesOutOtherOwnersGroups(@TempDir Path folder) throws IOException {
+        Shell shell = new Shell(cluster.nodes.servers());
+        String ca = "--ca=" + cluster.ca();
+        cluster.admin.admin().createTable("lonely", 1).join();
+        for (String names : List.of("*", "lonely,changes")) {
+            List<Right> rights = Stream.of(names.split(",", -1)).map(name -> new Right(Level.ADMIN, name)).toList();
+            String token = "--token-file=" + Files.writeString(folder.resolve("token"), cluster.token("owner", rights).secret());
+            for (String command : List.of("table drop lonely", "table set lonely --retention 1s", "feed drop changes", "group resume")) {
+                String preview = shell.run((Object[]) (command + " " + ca + " " + token).split(" ", -1)).succeeded();
+                assertThat(preview.contains("other owners")).as(preview).isEqualTo(!names.equals("*"));
+            }
+        }
     }
 
     @Test
