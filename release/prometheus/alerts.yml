@@ -4,8 +4,9 @@
 groups:
   - name: braid
     rules:
+      # A node that is cut off sees an outage. One that sees a majority proves that there is none.
       - alert: BraidShardWithoutMajority
-        expr: max by (job) (braid_cluster_shards_without_leader) > 0
+        expr: min by (job) (braid_cluster_shards_without_leader) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -13,11 +14,18 @@ groups:
 
       # It also covers held shards and stuck disks, and the loss of all three nodes that report.
       - alert: BraidUnavailable
-        expr: max by (job) (braid_cluster_unavailable) > 0 or absent(braid_cluster_unavailable{job="braid"})
+        expr: min by (job) (braid_cluster_unavailable) > 0 or absent(braid_cluster_unavailable{job="braid"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Some shards take no writes, or no node reports on them."
+
+      - alert: BraidNodeCutOff
+        expr: braid_cluster_unavailable > on (job) group_left min by (job) (braid_cluster_unavailable)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not reach shards that another node does."
 
       - alert: BraidNodeDown
         expr: up{job="braid"} == 0
@@ -33,7 +41,7 @@ groups:
           summary: "{{ $labels.instance }} has files of changes that the cluster has lost. Salvage them, and then delete them."
 
       - alert: BraidRolledBack
-        expr: max by (job) (increase(braid_rollback_signs_total[1h])) > 0
+        expr: max by (job) (braid_rolled_back) > 0
         labels: {severity: critical}
         annotations:
           summary: "A reader's cursor shows that the disks have gone back. Announce the restore, or Kafka consumers skip records."

@@ -1,5 +1,6 @@
 package braid.control;
 
+import java.util.function.BooleanSupplier;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.founding.CatalogDiscovery;
@@ -60,11 +61,11 @@ public final class Control {
     private final LeaderHandover handover;
     private final RangeMover mover;
 
-    private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
+    private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes, BooleanSupplier cutOff) {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
         LostFiles lostFiles = new LostFiles(context.host(), shards, catalog);
-        surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, lostFiles::losses);
+        surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, cutOff, lostFiles::losses);
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
         CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);
@@ -123,8 +124,8 @@ public final class Control {
         context.counters().add("lost_files", () -> lostFiles.losses().files().size());
     }
 
-    public static Control start(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
-        return new Control(context, shards, catalog, historyBytes);
+    public static Control start(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes, BooleanSupplier cutOff) {
+        return new Control(context, shards, catalog, historyBytes, cutOff);
     }
 
     /** Returns the way to change the catalog, also for records of a new {@link braid.catalog.Kind}. */
@@ -145,9 +146,9 @@ public final class Control {
         return health.status();
     }
 
-    /** Says what a new cluster waits for, or returns null once it has formed. */
+    /** Says what a new cluster waits for, or returns null once it has formed, and while it may not be new. */
     public @Nullable String waitingFor() {
-        return founding.waitingFor();
+        return founding.isKnownToBeNew() ? founding.waitingFor() : null;
     }
 
     /** Returns why this node turns clients away, or null if it does not. */

@@ -60,6 +60,11 @@ public final class Census {
         return report != null && report.diskHung();
     }
 
+    public boolean isCutOff(int node) {
+        Report report = reports.get(node);
+        return report != null && report.cutOff();
+    }
+
     public boolean canSave(int node) {
         return !isDiskFull(node) && !isDiskHung(node);
     }

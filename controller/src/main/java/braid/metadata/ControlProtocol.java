@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
@@ -86,6 +87,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param version the newest cluster version that it speaks
      * @param loads those of the open shards that it leads
      * @param writtenPartitions how many partitions of its replicas have ever had a change
+     * @param cutOff whether it sends its clients away, since it does not reach shards that others do
      */
     public record Report(
             int node,
@@ -104,7 +106,10 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             int version,
             NodeUsage usage,
             List<ShardLoad> loads,
-            long writtenPartitions) {}
+            long writtenPartitions,
+ @Since(CUT_OFF_SINCE) boolean cutOff) {
+ static final int CUT_OFF_SINCE = 9;
+}
 
     /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
     @Tag(1640)

@@ -32,6 +32,7 @@ public final class Surveyor {
     private final CatalogCopy catalog;
     private final LongSupplier historyBytes;
     private final BooleanSupplier onProbation;
+    private final BooleanSupplier cutOff;
     private final Supplier<Losses> losses;
     private final UsageMeter usage;
 
@@ -41,7 +42,9 @@ public final class Surveyor {
             CatalogCopy catalog,
             LongSupplier historyBytes,
             BooleanSupplier onProbation,
+            BooleanSupplier cutOff,
             Supplier<Losses> losses) {
+        this.cutOff = cutOff;
         this.losses = losses;
         this.onProbation = onProbation;
         this.historyBytes = historyBytes;
@@ -172,6 +175,7 @@ public final class Surveyor {
                                 shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
                         .map(shard -> shard.sampler().read(shard.id()))
                         .toList(),
-                shards.writtenPartitions());
+                shards.writtenPartitions(),
+ context.peers().links().hello().clusterVersion() >= Report.CUT_OFF_SINCE && cutOff.getAsBoolean());
     }
 }

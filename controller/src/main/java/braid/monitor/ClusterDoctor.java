@@ -87,6 +87,14 @@ final class ClusterDoctor {
         status.nodes().stream()
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
+        status.nodes().stream()
+                .filter(node -> status.problems().contains("Node " + node.id() + Assessment.CUT_OFF))
+                .forEach(node -> doctor.add(
+                        WARNING,
+                        Ailment.NODE_DOWN,
+                        "node " + node.id(),
+                        "It" + Assessment.CUT_OFF,
+                        "Check the network between it and the other nodes."));
         doctor.full.forEach(doctor::examineFull);
         doctor.hung.forEach(doctor::examineHung);
         catalog.all(Schema.SLOW, "").forEach(doctor::examineSlow);
@@ -390,6 +398,9 @@ final class ClusterDoctor {
         } else {
             remedy = "An election takes a second or two. If this lasts, check the network between the replicas. If two"
                     + " of them have lost their data, see " + recover + ".";
+        }
+        if (status.problems().stream().anyMatch(problem -> problem.endsWith(Assessment.ASK_ANOTHER))) {
+            remedy = "This node " + Assessment.ASK_ANOTHER + " " + remedy;
         }
         String waiting = blockers.isEmpty() ? "" : ", waiting for " + named("node", blockers);
         add(CRITICAL, Ailment.NO_MAJORITY, nameOf(shards), "No majority" + waiting + "." + effectOf(shards), remedy);

@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Says whether this node has caught up: each of its replicas is trusted, has its history, is in touch with a majority,
  * and has all that its leader had committed a moment ago. Trust alone would not do, as a replica keeps it through a long pause.
  *
- * <p>A node that waits for a new cluster to form counts as ready, since an orchestrator may not start the other nodes, or
- * publish this one's name, until it is. One that has been part of a formed cluster never gets that benefit: it would let
- * a rollout go on with a setting that cuts each node off.
+ * <p>A node that waits for a new cluster to form counts as ready, since an orchestrator waits for that before the founding. It must have
+ * heard from all founders, or a member on a new disk would pass for one, and a rollout would go on to the next.
  */
 final class ReadinessCheck {
     /** A majority commits without the third replica, which may be this far behind and still be well. */

@@ -134,7 +134,7 @@ public final class Node {
         }
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);
-        control = Control.start(context, shards, catalog, storage::bytesStored);
+        control = Control.start(context, shards, catalog, storage::bytesStored, reach::isCutOff);
         version.follow(catalog, shards, links, context.counters());
         new Upgrader(catalog, peers, control.editor(), control.surveyor(), version).start(dispatcher);
         new LogUpgrader(loop, shards, control.editor(), version).start();
@@ -146,6 +146,7 @@ public final class Node {
 
         Counters counters = context.counters();
         counters.add("tick_micros", rounds::tickMicros);
+        counters.add("rolled_back", () -> counters.rollbackSigns().isUnexplained(catalog.recoveries().size()) ? 1 : 0);
         counters.add("links", links::count);
         counters.add("links_to_nodes", links::countToNodes);
         counters.add("partitions_examined_total", storage::partitionsExamined);

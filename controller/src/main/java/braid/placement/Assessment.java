@@ -44,6 +44,12 @@ public final class Assessment {
     /** How the problems of a node's lost changes begin. The remedy follows the first sentence. */
     public static final String LOST_CHANGES = "Lost changes are on ";
 
+    /** How the problem of a node that others reach, but that does not reach them all, ends. */
+    public static final String CUT_OFF = " does not reach all shards, and sends its clients away.";
+
+    /** How the problem ends of an answering node that hears few others. */
+    public static final String ASK_ANOTHER = "may be the one that is cut off: ask another with --server.";
+
     private static final int FILES_NAMED = 3;
 
     private final CatalogCopy catalog;
@@ -53,6 +59,9 @@ public final class Assessment {
     private final Census census;
     /** How many replicas a shard should have, with the nodes that there are. */
     private final long copies;
+
+    /** And in how many zones. */
+    private final long zones;
 
     private final List<String> problems = new ArrayList<>();
 
@@ -71,6 +80,11 @@ public final class Assessment {
         this.copies = Math.min(
                 ReplicaSets.COPIES,
                 catalog.members().stream().filter(Member::takesReplicas).count());
+        this.zones = Math.min(copies, zonesOf(catalog.members().stream().filter(Member::takesReplicas)));
+    }
+
+    private static long zonesOf(Stream<Member> members) {
+        return members.map(member -> member.card().zone()).distinct().count();
     }
 
     /** {@code unformed} says what a new cluster waits for, and is null for any other. */
@@ -115,8 +129,8 @@ public final class Assessment {
     private ClusterStatus assess(NodeConfig asked, @Nullable String unformed) {
         if (catalog.nodes() > 0 && 2 * census.reports().size() <= catalog.nodes()) {
             problems.add(
-                    "Node %d, which gave this answer, hears from only %d of %d nodes. It may be the one that is cut off: ask another with --server."
-                            .formatted(asked.id(), census.reports().size(), catalog.nodes()));
+                    "Node %d, which gave this answer, hears from only %d of %d nodes. It %s"
+                            .formatted(asked.id(), census.reports().size(), catalog.nodes(), ASK_ANOTHER));
         }
         if (unformed != null) {
             problems.add(unformed);
@@ -190,6 +204,8 @@ public final class Assessment {
         } else if (census.isDiskHung(node)) {
             problems.add("The disk of node %d has not finished a write for seconds. Check it, or drain the node."
                     .formatted(node));
+        } else if (census.isCutOff(node)) {
+            problems.add("Node " + node + CUT_OFF);
         }
         return new NodeStatus(
                 node,
@@ -332,6 +348,8 @@ public final class Assessment {
             return "short of a copy, waiting for its turn to be copied.";
         } else if (holding.replicas().stream().anyMatch(this::isDraining)) {
             return "on a draining node, waiting for its turn to be copied.";
+        } else if (zonesOf(holding.replicas().stream().map(catalog::member).filter(Objects::nonNull)) < zones) {
+            return "twice in one zone, waiting for its turn to be copied to another.";
         }
         int preferred = census.isOnProbation(holding.replicas().get(0))
                 ? catalog.slowLast(holding.replicas()).get(0)

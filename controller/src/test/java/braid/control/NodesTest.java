@@ -1,5 +1,7 @@
 package braid.control;
 
+import java.util.function.IntConsumer;
+import braid.config.NodeConfig;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,6 +59,23 @@ class NodesTest {
                         .filteredOn(shard -> shard >= 0)
                         .hasSize(4));
         assertAllKept();
+    }
+
+    @Test
+    void aClusterIsNotHealthyWhileAShardCouldHaveAnotherZone() {
+        TestCluster zoned = TestCluster.unstarted(3);
+        List<String> zones = List.of("a", "a", "b", "c");
+        IntConsumer start = node -> zoned.start(new NodeConfig(
+                node, TestCluster.address(node), TestCluster.address(node), zones.get(node), zoned.founders(), 3, 0, "", "",
+                NodeConfig.Policy.DEFAULT, NodeConfig.Tuning.DEFAULT));
+        IntStream.range(0, 3).forEach(start);
+        zoned.init();
+        zoned.awaitReady();
+
+        start.accept(3);
+
+        assertThat(zoned.awaitStatus(now -> now.healthy() && now.nodes().size() == 4).shards())
+                .allMatch(shard -> shard.replicas().containsAll(List.of(2, 3)));
     }
 
     @Test

@@ -55,7 +55,7 @@ class RefusingNodesTest {
         for (int node = 1; node < 3; node++) {
             SimHost host = cluster.host(node);
             host.restart();
-            Hello old = new Hello(LinkProtocol.VERSION - 1, 1, ofCluster, node, "");
+            Hello old = new Hello(LinkProtocol.OLDEST_VERSION - 1, 1, ofCluster, node, "");
             new Links(host.loop(), host.network(), new Dispatcher(), () -> old).listen(TestCluster.address(node));
         }
         cluster.runFor(5_000);

@@ -271,6 +271,29 @@ final class DoctorTest {
     }
 
     @Test
+    void aNodeThatIsCutOffSaysThatItMayBeTheOne() {
+        Ward ward = new Ward(3);
+        List.of("db1", "db2").forEach(other -> ward.world.network().cut("db0", other));
+        ward.runFor(10);
+
+        assertThat(ward.findingsThrough(0))
+                .filteredOn(finding -> finding.ailment() == Ailment.NO_MAJORITY)
+                .isNotEmpty()
+                .allMatch(finding -> finding.remedy().contains("may be the one that is cut off"));
+    }
+
+    @Test
+    void aNodeThatSendsItsClientsAwayIsNamed() {
+        Ward ward = new Ward(6);
+        List.of("db0", "db1", "db2").forEach(other -> ward.world.network().cut("db3", other));
+        var unused = ward.through(3).writer().put("orders", "key", "v");
+        ward.runFor(30);
+
+        assertThat(ward.findingsThrough(4))
+                .anyMatch(finding -> finding.subject().equals("node 3") && finding.cause().contains("sends its clients away"));
+    }
+
+    @Test
     void damageThatNoReplicaCanRepairIsNamed() throws IOException {
         Ward ward = new Ward(3);
         ward.world.await(ward.client.writer().put("orders", "key", ward.world.noise(Limits.VALUE_BYTES)));

@@ -5,24 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.protocol.MonitorProtocol.Readiness;
 import org.junit.jupiter.api.Test;
 
-/** An orchestrator may wait for each node to be ready before it starts the next. */
+/** An orchestrator waits for a new cluster's nodes to be ready before it founds the cluster. */
 final class FormingTest {
     @Test
     void nodesAreReadyWhileTheyWaitForTheRestOfANewCluster() {
-        for (int size : new int[] {3, 6}) { // Without all its founders, and with them.
-            Ward ward = Ward.unformed(size);
-            for (int node = 0; node < size - 1; node++) {
-                assertThat(ward.askMonitor(node, Monitor::readiness).reasons()).isEmpty();
-                assertThat(ward.askMonitor(node, Monitor::readiness).waitingFor())
-                        .contains("braid cluster init");
-            }
-
-            ward.start(size - 1);
-            ward.world.await(ward.client.admin().initCluster());
-            ward.runFor(5);
-            assertThat(ward.askMonitor(0, Monitor::readiness).reasons()).isEmpty();
-            assertThat(ward.askMonitor(0, Monitor::readiness).forming()).isFalse();
+        Ward ward = Ward.unformed(6);
+        for (int node = 0; node < 5; node++) {
+            assertThat(ward.askMonitor(node, Monitor::readiness).reasons()).isEmpty();
+            assertThat(ward.askMonitor(node, Monitor::readiness).waitingFor()).contains("braid cluster init");
         }
+
+        ward.start(5);
+        ward.world.await(ward.client.admin().initCluster());
+        ward.runFor(5);
+        assertThat(ward.askMonitor(0, Monitor::readiness).reasons()).isEmpty();
+        assertThat(ward.askMonitor(0, Monitor::readiness).forming()).isFalse();
+    }
+
+    @Test
+    void anEmptyNodeThatDoesNotHearAllFoundersIsNeverReady() {
+        Ward ward = new Ward(3);
+        ward.host(2).kill();
+        ward.host(2).disk().wipe();
+        ward.world.network().isolate("db2");
+        ward.start(2);
+        ward.runFor(60);
+
+        assertThat(ward.askMonitor(2, Monitor::readiness).reasons()).isNotEmpty();
     }
 
     @Test

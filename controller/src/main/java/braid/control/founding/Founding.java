@@ -95,6 +95,13 @@ public final class Founding {
                 + " the nodes that have its data instead.";
     }
 
+    /** Returns whether this node has seen that its cluster is new. Silence does not show that, since it may be a member on a new disk. */
+    public boolean isKnownToBeNew() {
+        BraidException obstacle = catalog.cluster() == 0 ? obstacle() : null;
+        return !catalog.charter().formed()
+                && (obstacle == null || (obstacle.isRetryable() && founders.silent().isEmpty()));
+    }
+
     private void note(Hello other) {
         if (other.node() == LinkProtocol.CLIENT || catalog.cluster() != 0) {
             return;

@@ -52,13 +52,14 @@ final class OrchestratedTest {
 
     @Test
     @Timeout(180)
-    void aClusterFormsOneNodeAtATimeAndServesOnWhileEveryNodeChangesItsAddress() throws Exception {
+    void aClusterFormsAndServesOnWhileEveryNodeChangesItsAddress() throws Exception {
         for (int node = 0; node < NODES; node++) {
             addresses[node] = freeAddress();
         }
-        assertThat(startAndAwaitReady(0)).contains("\"forming\":true");
-        startAndAwaitReady(1);
-        assertThat(startAndAwaitReady(2)).contains("braid cluster init");
+        String[] probes = {start(0), start(1), start(2)};
+        for (int node = 0; node < NODES; node++) {
+            assertThat(awaitReady(node, probes[node])).contains("\"forming\":true", "braid cluster init");
+        }
         try (BraidClient operator = BraidClient.connect(addresses[0])) {
             operator.await(operator.admin().initCluster());
         }
@@ -75,7 +76,7 @@ final class OrchestratedTest {
             for (int node = 0; node < NODES; node++) {
                 (node == 1 ? running[node].destroyForcibly() : terminate(running[node])).waitFor();
                 addresses[node] = freeAddress();
-                startAndAwaitReady(node);
+                awaitReady(node, start(node));
                 awaitHealthy();
             }
             moving.set(false);
@@ -116,7 +117,8 @@ final class OrchestratedTest {
     }
 
     /** Returns the first answer of {@code /ready} that says yes. */
-    private String startAndAwaitReady(int node) throws IOException, InterruptedException {
+    /** Returns the address of the node's probes. */
+    private String start(int node) throws IOException {
         String probes = freeAddress();
         Path log = folder.resolve(processes.size() + ".log");
         ProcessBuilder builder = new ProcessBuilder(
@@ -148,6 +150,11 @@ final class OrchestratedTest {
                 .redirectOutput(log.toFile())
                 .start();
         processes.add(running[node]);
+        return probes;
+    }
+
+    private String awaitReady(int node, String probes) throws IOException, InterruptedException {
+        Path log = folder.resolve(processes.indexOf(running[node]) + ".log");
         HttpRequest ready = HttpRequest.newBuilder(URI.create("http://" + probes + "/ready"))
                 .build();
         while (true) {

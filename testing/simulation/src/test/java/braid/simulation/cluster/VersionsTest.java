@@ -18,7 +18,7 @@ class VersionsTest extends Story {
     void aNodeOrClientOfAnEarlierProtocolIsRefused(int node) {
         start(3, 2, 20, 2);
         SimHost host = cluster.newHost("old");
-        Hello old = new Hello(LinkProtocol.VERSION - 1, 1, 0, node, "");
+        Hello old = new Hello(LinkProtocol.OLDEST_VERSION - 1, 1, 0, node, "");
         Link link = new Links(host.loop(), host.network(), new Dispatcher(), () -> old).dial(node(0).address());
         assertRefused(ErrorCode.UNSUPPORTED_VERSION, () -> world.await(link.call(new GetStats())));
     }

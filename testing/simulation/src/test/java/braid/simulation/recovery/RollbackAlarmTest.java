@@ -88,8 +88,12 @@ final class RollbackAlarmTest extends Story {
 
     private boolean isAlarmed() {
         pass(5);
-        return world.await(client().call(new Diagnose())).findings().stream()
+        boolean isFound = world.await(client().call(new Diagnose())).findings().stream()
                 .anyMatch(finding -> finding.ailment() == Ailment.ROLLED_BACK);
+        assertThat(sum(node -> node.isRunning() ? node.node().context().counters().valueOf("rolled_back") : 0) > 0)
+                .as("the gauge on which the alert fires")
+                .isEqualTo(isFound);
+        return isFound;
     }
 
     private BraidClient client() {
