@@ -1,5 +1,7 @@
 package braid.peer;
 
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema;
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
@@ -40,6 +42,7 @@ public final class IsolationCheck {
     /** Time for the frontends to accept and read all that has waited for them. */
     private static final int LOOKS_AFTER_A_PAUSE = 5;
 
+    private static final int COPIES = 3;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final NodeContext context;
@@ -128,13 +131,21 @@ public final class IsolationCheck {
         Catalog catalog = context.catalog();
         return catalog.shardIds().stream()
                 .filter(shard -> {
-                    List<Integer> replicas = catalog.replicasOf(shard);
-                    return isMostOf(
-                                    replicas,
-                                    replicas.stream().filter(lost::contains).count())
-                            && hasLostMostOf(replicas);
+                    List<Integer> nodes = catalog.replicasOf(shard);
+                    return nodes.stream().anyMatch(lost::contains)
+                            && possibleVotersOf(shard, nodes).stream()
+                                    .allMatch(voters -> isMostOf(voters, voters.stream().filter(lost::contains).count())
+                                            && hasLostMostOf(voters));
                 })
                 .toList();
+    }
+
+    /** A shard that is being copied has its old voters, or once some of the new ones have caught up, perhaps those. */
+    private List<List<Integer>> possibleVotersOf(int shard, List<Integer> nodes) {
+        Holding holding = nodes.size() > COPIES ? context.catalog().get(Schema.HOLDING, shard) : null;
+        return holding == null
+                ? List.of(nodes)
+                : holding.caughtUp().isEmpty() ? List.of(holding.replicas()) : List.of(holding.replicas(), holding.wanted());
     }
 
     /** Neighbours by id are spread over the zones. */

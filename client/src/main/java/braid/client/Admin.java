@@ -237,7 +237,7 @@ public final class Admin {
     public CompletableFuture<Boolean> areGroupsHidden() {
         return client.call(new WhoAmI())
                 .thenApply(identity -> !identity.token().mayEverywhere(Level.SEE))
-                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.INVALID_ARGUMENT)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
                         ? CompletableFuture.completedFuture(false)
                         : CompletableFuture.failedFuture(error));
     }

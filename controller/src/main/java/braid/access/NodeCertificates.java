@@ -39,6 +39,7 @@ final class NodeCertificates {
     /** There is one, named by the empty string, from the first restore or recovery that may have lost a removal. */
     private static final Kind<Incomplete> INCOMPLETE = new Kind<>("certificates-incomplete/", Incomplete.class);
 
+    /** A full list may have lost earlier ones, so the removal of its node is like one without a record. */
     private static final int KEPT_A_NODE = 8;
 
     /** A member that is linked already when its certificate comes into doubt has at least this long to declare it. */
@@ -54,6 +55,7 @@ final class NodeCertificates {
     private final Map<Link, String> shown = new LinkedHashMap<>();
     private final Map<String, Integer> removedHolders = new HashMap<>();
     private final HostAdmission admission;
+    private final Lease lease;
 
     /** The last certificates that this process has shown. The present one comes first. */
     private List<String> own;
@@ -64,10 +66,12 @@ final class NodeCertificates {
     private Set<String> trusted = Set.of();
 
     private Set<Link> doubtedLastRound = Set.of();
+    private int roundsWithoutLease;
     private boolean reviewDue;
     private boolean hasSaidThatItWaits;
 
-    NodeCertificates(NodeContext context, HostAdmission admission, String own) {
+    NodeCertificates(NodeContext context, HostAdmission admission, Lease lease, String own) {
+        this.lease = lease;
         this.admission = admission;
         this.own = List.of(own);
         this.context = context;
@@ -80,8 +84,9 @@ final class NodeCertificates {
             turnAwayUnknown(link -> !isMember(link.node()));
         });
         context.loop().every(GRACE_MICROS, () -> {
+            roundsWithoutLease = lease.isHeld() ? 0 : roundsWithoutLease + 1;
             turnAwayUnknown(doubtedLastRound::contains);
-            doubtedLastRound = Set.copyOf(unknownLinks());
+            doubtedLastRound = roundsWithoutLease > 0 ? Set.of() : Set.copyOf(unknownLinks());
         });
     }
 
@@ -124,8 +129,14 @@ final class NodeCertificates {
         if (refusal != null) {
             throw refusal;
         }
-        if (mustWait(hash)) {
+        if (mustWait(hash) && !mayBeNeededToElect(link, node, hash)) {
             throw admission.turnAway(node, hash);
+        }
+        if (!lease.isHeld() && !link.isDialled() && !isMember(node) && isAnothers(hash)) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Node %d knows this host's certificate as another node's, and has not heard from the catalog whether that was removed."
+                            .formatted(context.self()));
         }
         if (catalog.mayBeBackup() && !link.isDialled() && isStranger(hash)) {
             throw new BraidException(
@@ -148,6 +159,22 @@ final class NodeCertificates {
         return !trusted.isEmpty() && !hash.isEmpty() && !trusted.contains(hash) && !admission.isAdmitted(hash);
     }
 
+    /** Admitting a host takes the catalog, which may need that host's vote. So while that stays down, answering at a member's address will do. */
+    private boolean mayBeNeededToElect(Link link, int node, String hash) {
+        return roundsWithoutLease > 0 && !lease.isHeld() && isMember(node) && (link.isDialled() || hasAnswered(hash));
+    }
+
+    private boolean hasAnswered(String hash) {
+        return shown.entrySet().stream()
+                .anyMatch(each -> each.getKey().isDialled() && each.getValue().equals(hash));
+    }
+
+    /** One that this node shows itself ends with no other node's removal. */
+    private boolean isAnothers(String hash) {
+        return !own.contains(hash)
+                && catalog.members().stream().anyMatch(member -> usedBy(member.node()).contains(hash));
+    }
+
     /** A host that has answered at a member's address is none, since the restore may need its vote. */
     private boolean isStranger(String hash) {
         Set<String> known = findKnown();
@@ -155,9 +182,7 @@ final class NodeCertificates {
                 && !hash.isEmpty()
                 && !known.contains(hash)
                 && !admission.isAdmitted(hash)
-                && shown.entrySet().stream()
-                        .noneMatch(each ->
-                                each.getKey().isDialled() && each.getValue().equals(hash));
+                && !hasAnswered(hash);
     }
 
     private Set<String> findTrusted() {
@@ -176,7 +201,7 @@ final class NodeCertificates {
     private boolean hasRemovalWithoutRecord() {
         Schema.Retired retired = catalog.get(Schema.RETIRED, "");
         return retired != null
-                && retired.nodes().stream().anyMatch(node -> usedBy(node).isEmpty())
+                && retired.nodes().stream().map(this::usedBy).anyMatch(used -> used.isEmpty() || used.size() == KEPT_A_NODE)
                 && catalog.members().stream()
                         .noneMatch(member -> usedBy(member.node()).isEmpty());
     }

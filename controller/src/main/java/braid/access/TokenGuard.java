@@ -74,7 +74,6 @@ final class TokenGuard implements Access {
         this.context = context;
         this.tokens = new TokenStore(context.catalog(), security, suspension);
         this.admission = new HostAdmission(context.loop(), context.catalog(), context.leaders());
-        this.certificates = new NodeCertificates(context, admission, security.certificate());
         this.permit = new RecoveryPermit(context);
         this.suspension = suspension;
         this.rights = new Rights(context.catalog());
@@ -83,6 +82,7 @@ final class TokenGuard implements Access {
                 context.catalog(),
                 context.self(),
                 why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
+        this.certificates = new NodeCertificates(context, admission, lease, security.certificate());
     }
 
     static TokenGuard start(NodeContext context, Security security) {

@@ -106,7 +106,7 @@ final class TokenStore {
     }
 
     private static boolean isForgotten(Token token) {
-        return token.rights().isEmpty();
+        return token.owner().isEmpty();
     }
 
     /** A first token is in the nodes' own files, and stays listed. */

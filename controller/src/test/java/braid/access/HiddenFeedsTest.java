@@ -109,24 +109,24 @@ final class HiddenFeedsTest {
 
     @Test
     void aKafkaGroupWithNoOwnerIsOnlyForReadersOfItsTopics() {
-        BraidClient stranger = readerOf("orders");
+        BraidClient stranger = holderOf("a", "payroll", Level.READ, "orders");
         assertThat(isForbidden(stranger.call(
                         new WriteKafkaGroup("payroll", KafkaGroup.NONE.at(stored.revision()), GroupTicket.NONE))))
                 .isTrue();
         assertThat(isForbidden(stranger.call(new ReadKafkaGroup("payroll")))).isTrue();
-        assertThat(world.await(readerOf("wages").call(new ReadKafkaGroup("payroll"))))
+        assertThat(world.await(holderOf("b", "payroll", Level.READ, "wages").call(new ReadKafkaGroup("payroll"))))
                 .isEqualTo(stored);
     }
 
     @Test
     void aNativeGroupWithNoOwnerIsOnlyForReadersOfItsFeed() {
-        BraidClient reader = readerOf("wages");
+        BraidClient reader = holderOf("a", "billing", Level.READ, "wages");
         int feed = world.await(reader.describe("wages")).id();
         Member member = new Member(7, "worker", Choice.AUTOMATIC, 60_000);
         world.await(reader.groups()
                 .change("billing", ticket -> new Join("billing", feed, Kind.CHECKPOINTS, member, null, ticket)));
 
-        BraidClient stranger = readerOf("orders");
+        BraidClient stranger = holderOf("b", "billing", Level.READ, "orders");
         assertThat(isForbidden(stranger.groups().show("billing"))).isTrue();
         assertThat(isForbidden(stranger.call(
                         new Sync("billing", member.id(), Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0, 0)))))
@@ -190,23 +190,12 @@ final class HiddenFeedsTest {
     }
 
     @Test
-    void aGroupWithNoOwnerGoesToTheFirstThatChangesItButNotToAnAdmin() {
-        BraidClient team = readerOf("wages");
+    void aGroupWithNoOwnerGoesToNobodyWhoMerelyComesFirst() {
         BraidClient other = holderOf("other", "other", Level.READ, "wages");
-        world.await(other.groups().checkpoints("billing", "wages", null));
-        world.await(other.call(new ReadKafkaGroup("payroll")));
-        int feed = world.await(team.describe("wages")).id();
-        long id = 0;
-        for (BraidClient user : List.of(admin, team)) {
-            Member member = new Member(++id, "worker" + id, Choice.AUTOMATIC, 60_000);
-            world.await(user.groups()
-                    .change("billing", ticket -> new Join("billing", feed, Kind.CHECKPOINTS, member, null, ticket)));
-            stored = world.await(user.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)));
-        }
+        stored = world.await(admin.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)));
 
-        assertThat(world.await(admin.groups().list()))
-                .map(group -> group.owner())
-                .containsExactly("wages", "wages");
+        assertThat(world.await(admin.groups().list())).map(group -> group.owner()).containsExactly("", "");
+        assertThat(isForbidden(other.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)))).isTrue();
         assertThat(isForbidden(other.groups().checkpoints("billing", "wages", null)))
                 .isTrue();
         assertThat(isForbidden(other.call(new ReadKafkaGroup("payroll")))).isTrue();
@@ -262,8 +251,9 @@ final class HiddenFeedsTest {
     }
 
     @Test
-    void aGroupThatAnAdminDeclaresGoesToItsFirstConsumer() {
+    void aGroupThatAnAdminDeclaresGoesToTheOwnerThatItNames() {
         world.await(admin.groups().declare("new", "wages", Start.latest()));
+        world.await(admin.groups().setOwner("new", "team"));
         BraidClient team = holderOf("b", "team", Level.READ, "wages");
         KafkaGroup declared = world.await(team.call(new ReadKafkaGroup("new")));
 

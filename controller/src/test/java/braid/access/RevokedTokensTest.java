@@ -88,7 +88,7 @@ final class RevokedTokensTest {
         world.await(admin.tokens().revoke("leaver"));
         world.runFor(A_WHILE);
 
-        assertThatThrownBy(() -> world.await(admin.call(sent.get(0)))).hasMessageContaining("overtaken");
+        assertThatThrownBy(() -> world.await(admin.call(sent.get(0)))).hasMessageContaining("There is or was a token");
         assertRefused(secret);
     }
 

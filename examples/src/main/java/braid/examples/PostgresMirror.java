@@ -34,7 +34,8 @@ public final class PostgresMirror {
             CREATE TABLE IF NOT EXISTS braid_owners (
                 braid_key bytea PRIMARY KEY, braid_table regclass, braid_row bytea, braid_position text COLLATE "C",
                 UNIQUE (braid_table, braid_row));
-            SET timezone = 'UTC'""";
+            SET timezone = 'UTC';
+            SELECT set_config('lc_monetary', CASE scale(1::money::numeric) WHEN 2 THEN 'C' ELSE current_setting('lc_monetary') END, false)""";
 
     /** {@code typed} turns some of a row's JSON into SQL. A whole row is NULL in the columns that were added after it was saved. */
     private static final String VALUES = """

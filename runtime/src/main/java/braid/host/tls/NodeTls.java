@@ -1,5 +1,7 @@
 package braid.host.tls;
 
+import java.util.function.Function;
+import io.netty.handler.ssl.SslHandler;
 import braid.host.real.Address;
 import braid.host.real.HandshakeLimits;
 import braid.host.real.NetworkOptions;
@@ -29,6 +31,7 @@ public final class NodeTls {
     private final NodeFolder folder;
     private final Iterable<Address> advertised;
     private final Map<Address, Long> warnedAt = new ConcurrentHashMap<>();
+    private final CertifiedLinks links = new CertifiedLinks();
     private volatile TlsContexts contexts;
 
     /** Reads a node's files, and throws unless clients would accept them at each of these addresses. */
@@ -62,6 +65,11 @@ public final class NodeTls {
         contexts = renewed;
     }
 
+    /** Closes the links to nodes whose certificates would no longer pass. Blocks. */
+    public void reviewLinks() {
+        links.review(contexts);
+    }
+
     /** Adds TLS to a loop's network. */
     public NetworkOptions secure(NetworkOptions options) {
         Bytes refusal = HandshakeLimits.refusal(new BraidException(
@@ -69,20 +77,25 @@ public final class NodeTls {
                 "This cluster needs TLS and a token. Name its ca.pem with --ca or BRAID_CA, and a token's file with"
                         + " --token-file or BRAID_TOKEN_FILE. A node needs the setting 'security'."));
         return options.withHandlers(
-                channel -> accept(channel, contexts.accepting, refusal),
-                (channel, address) -> Tls.dial(
-                        channel, address, contexts.dialling.newHandler(channel.alloc()), why -> warn(address, why)));
+                channel -> accept(channel, watched(channel, inUse -> inUse.accepting), refusal),
+                (channel, address) ->
+                        Tls.dial(channel, address, watched(channel, inUse -> inUse.dialling), why -> warn(address, why)));
     }
 
     /** Adds TLS to a connection that a frontend has accepted. A caller without TLS is sent {@code refusal} as it is. */
     public void acceptAtFrontend(Channel channel, Bytes refusal) {
-        accept(channel, contexts.frontends, refusal);
+        accept(channel, contexts.frontends.newHandler(channel.alloc()), refusal);
     }
 
-    private static void accept(Channel channel, SslContext context, Bytes refusal) {
+    private SslHandler watched(Channel channel, Function<TlsContexts, SslContext> side) {
+        TlsContexts inUse = contexts;
+        return links.watch(channel, side.apply(inUse).newHandler(channel.alloc()), inUse);
+    }
+
+    private static void accept(Channel channel, SslHandler tls, Bytes refusal) {
         WrongProtocol onlyTls =
                 new WrongProtocol(first -> first.getByte(first.readerIndex()) != HANDSHAKE_RECORD, refusal);
-        channel.pipeline().addLast(onlyTls, context.newHandler(channel.alloc()));
+        channel.pipeline().addLast(onlyTls, tls);
     }
 
     private void warn(Address address, String why) {

@@ -1,5 +1,10 @@
 package braid.host.tls;
 
+import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import java.util.List;
+import java.security.KeyStore;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.host.real.Address;
@@ -23,7 +28,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 
-/** What one reading of a node's certificates gives. A connection keeps the context that it began with. */
+/** What one reading of a node's certificates gives. */
 public final class TlsContexts {
     /** The text of the files. */
     record Pems(String ca, String certificate, String key) {
@@ -39,6 +44,7 @@ public final class TlsContexts {
 
     private final String certificate;
     private final Instant expiry;
+    private final X509TrustManager trust;
 
     /** Throws unless clients would accept the files at each of these addresses. */
     TlsContexts(NodeFolder folder, Pems files, Iterable<Address> advertised) {
@@ -57,8 +63,10 @@ public final class TlsContexts {
             CertificateFactory parser = CertificateFactory.getInstance("X.509");
             var own = (X509Certificate) parser.generateCertificate(stream(files.certificate));
             certificate = HandshakeLimits.hashOf(own);
-            expiry = expiryOf(own, parser.generateCertificates(stream(files.ca)));
-        } catch (CertificateException e) {
+            Collection<? extends Certificate> authorities = parser.generateCertificates(stream(files.ca));
+            expiry = expiryOf(own, authorities);
+            trust = trustIn(authorities);
+        } catch (GeneralSecurityException | IOException e) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Cannot read the certificates in %s (%s).".formatted(folder.path(), e.getMessage()));
@@ -73,6 +81,28 @@ public final class TlsContexts {
     /** Returns when the node's certificate ends, or its authority if that is sooner. */
     public Instant expiry() {
         return expiry;
+    }
+
+    /** Returns whether another node's certificate would pass a handshake now. */
+    boolean trusts(List<X509Certificate> chain) {
+        try {
+            trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
+            return true;
+        } catch (CertificateException refused) {
+            return false;
+        }
+    }
+
+    private static X509TrustManager trustIn(Collection<? extends Certificate> authorities)
+            throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (Certificate authority : authorities) {
+            store.setCertificateEntry("authority " + store.size(), authority);
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        return (X509TrustManager) factory.getTrustManagers()[0];
     }
 
     private static Instant expiryOf(X509Certificate own, Collection<? extends Certificate> authorities) {

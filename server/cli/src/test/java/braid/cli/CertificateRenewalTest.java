@@ -1,5 +1,8 @@
 package braid.cli;
 
+import braid.protocol.AdminProtocol.NodeStatus;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
 import static braid.cli.SecuredCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +66,53 @@ final class CertificateRenewalTest {
             cluster.nodes.kill(1);
             cluster.nodes.start(1);
             client.await(client.admin().awaitReady());
+        }
+    }
+
+    @Test
+    void aNodeThatIsLeftWithTheReplacedAuthorityLosesItsLinks() throws Exception {
+        Authority renewed = new Authority(folder.resolve("renewed"));
+        renewed.provide(List.of(HOST), List.of());
+        try (SecuredCluster cluster = new SecuredCluster(folder.resolve("cluster"))) {
+            NodeFolder files = cluster.nodes.authority().host(HOST);
+            Path left = Files.createDirectory(folder.resolve("left"));
+            try (Stream<Path> all = Files.list(files.path())) {
+                for (Path file : all.toList()) {
+                    Files.copy(file, left.resolve(file.getFileName()));
+                }
+            }
+            cluster.nodes.kill(2);
+            Path conf = cluster.nodes.log(2).resolveSibling("braid.conf");
+            Files.writeString(conf, Files.readString(conf).replaceAll("(?m)^security = .*", "security = " + left));
+            cluster.nodes.start(2);
+            cluster.admin.await(cluster.admin.admin().awaitReady());
+
+            replace(files.ca(), Files.readString(renewed.ca()));
+            replace(files.certificate(), Files.readString(renewed.host(HOST).certificate()));
+            replace(files.key(), Files.readString(renewed.host(HOST).key()));
+
+            long deadline = System.nanoTime() + PATIENCE.toNanos();
+            while (Stream.of(0, 1).anyMatch(node -> !hasLogged(cluster, node, "Reloaded the certificates"))) {
+                assertThat(deadline - System.nanoTime()).isPositive();
+                Thread.sleep(50);
+            }
+            try (BraidClient client = BraidClient.builder()
+                    .servers(cluster.nodes.address(0))
+                    .credentials(Credentials.of(renewed.ca(), cluster.nodes.credentials().token()))
+                    .build()) {
+            while (!client.await(client.admin().status()).nodes().stream().map(NodeStatus::up).toList().equals(List.of(true, true, false))) {
+                assertThat(deadline - System.nanoTime()).as("time left for node 2 to be shut out").isPositive();
+                Thread.sleep(50);
+            }
+}
+        }
+    }
+
+    private static boolean hasLogged(SecuredCluster cluster, int node, String phrase) {
+        try {
+            return Files.readString(cluster.nodes.log(node)).contains(phrase);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

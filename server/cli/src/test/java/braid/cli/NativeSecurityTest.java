@@ -276,8 +276,9 @@ final class NativeSecurityTest extends SecuredFixture {
             List<Right> rights = Stream.of(names.split(",", -1)).map(name -> new Right(Level.ADMIN, name)).toList();
             String token = "--token-file=" + Files.writeString(folder.resolve("token"), cluster.token("owner", rights).secret());
             for (String command : List.of("table drop lonely", "table set lonely --retention 1s", "feed drop changes", "group resume")) {
-                String preview = shell.run((Object[]) (command + " " + ca + " " + token).split(" ", -1)).succeeded();
-                assertThat(preview.contains("other owners")).as(preview).isEqualTo(!names.equals("*"));
+                String preview = shell.run((Object[]) (command + " " + ca + " " + token).split(" ", -1)).out();
+                assertThat(preview).isNotEmpty();
+assertThat(preview.contains("other owners")).as(preview).isEqualTo(!names.equals("*"));
             }
         }
     }

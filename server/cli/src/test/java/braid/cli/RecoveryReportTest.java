@@ -41,6 +41,11 @@ class RecoveryReportTest {
         assertThat(RecoveryReport.of(List.of(step(0, 9, null)), false)).doesNotContain("groups");
     }
 
+    @Test
+    void aLogWithNoChangesIsNotDated() {
+        assertThat(RecoveryReport.of(List.of(step(0, 0, null)), false)).contains("whose log has no changes");
+    }
+
     private static Recovered step(int shard, int second, OtherSurvivor other) {
         long stamp = Stamps.ofMillis(second * 1_000L);
         List<Stalled> streams = List.of(new Stalled("orders", List.of(shard)));

@@ -31,7 +31,10 @@ final class CertificateWatch {
 
     private void look() {
         CompletableFuture<Void> looked = host.worker("certificates")
-                .submit(tls::readIfChanged)
+                .submit(() -> {
+                    tls.reviewLinks();
+                    return tls.readIfChanged();
+                })
                 .thenAccept(renewed -> renewed.ifPresent(this::use));
         Futures.whenDone(host.loop(), looked, done -> onLooked(""), refusal -> onLooked(refusal.getMessage()));
     }

@@ -1,5 +1,6 @@
 package braid.simulation.cluster;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +81,61 @@ class ForgottenRemovalTest {
 
         assertThat(members()).containsExactly(0, 1, 2);
         assertThat(problems()).contains("node " + node + " with " + LEAVER);
+    }
+
+    @Test
+    void aCertificateThatItsRemovedNodeHadRenewedManyTimesMakesNoNode() throws IOException {
+        Node leaver = start(3, LEAVER);
+        for (int renewal = 0; renewal < 8; renewal++) {
+            String renewed = Token.hashOf("renewal " + renewal);
+            world.host("db3").loop().execute(() -> leaver.access().renewCertificate(renewed));
+            world.runFor(Duration.ofSeconds(3));
+        }
+        world.await(client.admin().remove(3));
+
+        start(4, LEAVER);
+
+        assertThat(members()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aNodeThatHasMissedARemovalGivesTheHostNoCatalogUnderAnotherId() throws IOException {
+        assertThat(membersKnownToARemovedHostByANodeThatMissedIt(7)).isEmpty();
+    }
+
+    @ExpectedToFail
+    void aNodeThatHasMissedARemovalGivesTheHostNoCatalogUnderItsOldId() throws IOException {
+        assertThat(membersKnownToARemovedHostByANodeThatMissedIt(3)).as(ExpectedToFail.SYMPTOM).isEmpty();
+    }
+
+    private Collection<?> membersKnownToARemovedHostByANodeThatMissedIt(int id) throws IOException {
+        start(3, LEAVER);
+        start(5, NEWCOMER);
+        world.host("db2").kill();
+        world.await(client.admin().remove(3));
+        Stream.of("db0", "db1", "db3", "db5").map(world::host).filter(SimHost::isUp).forEach(SimHost::kill);
+        world.host("db2").restart();
+        start(2, "founder");
+        world.host("db3").disk().wipe();
+        world.host("db3").restart();
+        return start(id, LEAVER).context().catalog().members();
+    }
+
+    @Test
+    void aClusterWhoseHostsMustBeAdmittedStartsThoughOneWasRenewedWhileAllWereStopped() throws IOException {
+        world.await(client.admin().removeByForce(3));
+        world.runFor(Duration.ofSeconds(5));
+        IntStream.range(0, 3).forEach(node -> world.host("db" + node).crash());
+
+        for (int node = 0; node < 3; node++) {
+            world.host("db" + node).restart();
+            start(node, node == 2 ? NEWCOMER : "founder");
+        }
+        world.runFor(Duration.ofSeconds(60));
+
+        assertThat(world.await(client.admin().status()).healthy()).isTrue();
+        start(4, LEAVER);
+        assertThat(members()).containsExactly(0, 1, 2);
     }
 
     @Test
