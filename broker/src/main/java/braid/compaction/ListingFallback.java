@@ -124,7 +124,9 @@ final class ListingFallback {
                                         lost.through(),
                                         Keeping.of(context.catalog(), values.table())
                                                 .accepted()),
-                                lost.expired())));
+                                lost.expired(),
+                                lost.forgotten(),
+                                lost.voidThrough())));
     }
 
     private List<ValueFile> here(Listing listing) {

@@ -21,6 +21,8 @@ import braid.protocol.ErasureProtocol.Erase;
 import braid.protocol.ErasureProtocol.ErasurePlan;
 import braid.protocol.ErasureProtocol.ErasureState;
 import braid.protocol.ErasureProtocol.ErasureStatus;
+import braid.protocol.ErasureProtocol.Erasures;
+import braid.protocol.ErasureProtocol.ListErasures;
 import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.ErasureProtocol.ShardEnd;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ final class ErasureRequests {
     }
 
     void start() {
+        editor.serve(ListErasures.class, asked -> catalog.refresh().thenApply(fresh -> erasuresOf(asked.table())));
         editor.serve(PlanErasure.class, asked -> catalog.refresh().thenCompose(fresh -> plan(asked)));
         editor.serve(Erase.class, asked -> catalog.refresh().thenCompose(fresh -> erase(asked)));
         editor.serve(
@@ -64,6 +68,13 @@ final class ErasureRequests {
     static BraidException outdated() {
         return new BraidException(
                 ErrorCode.FENCED, "The cluster has changed since the erasure was planned. Ask for it again.");
+    }
+
+    private Erasures erasuresOf(int table) {
+        return new Erasures(Stream.of(Erasure.FINISHED, Erasure.UNFINISHED)
+                .flatMap(kind -> catalog.all(kind, table + "/").stream())
+                .map(each -> new ErasedKey(table, ErasedKey.ANY_PARTITION, each.key(), each.through()))
+                .toList());
     }
 
     private CompletableFuture<ErasurePlan> plan(PlanErasure asked) {

@@ -1,6 +1,7 @@
 package braid.latest;
 
 import braid.host.Disk;
+import braid.latest.ValueFileWriter.Delete;
 import braid.model.ErasedKeys;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -23,7 +24,18 @@ public final class Rewrite {
     private final Horizon horizon;
     private final ErasedKeys erased;
     private final ValueFileWriter writer;
-    private final List<Position> expired = new ArrayList<>();
+    private final GivenUp givenUp = new GivenUp(new ArrayList<>(), new ArrayList<>());
+
+    /** The row before the present one, if it is a delete that goes unless it ends its partition. */
+    private @Nullable Rows lastDelete;
+
+    /**
+     * The rows that went for their age, and not because a later one had replaced them.
+     *
+     * @param expired each partition's last that went because values expire
+     * @param deletes each partition's last delete that went though it was its key's last change
+     */
+    public record GivenUp(List<Position> expired, List<Position> deletes) {}
 
     /**
      * What a rewrite is to make.
@@ -66,12 +78,13 @@ public final class Rewrite {
         for (long bytes = 0; rows.hasRow() && bytes < BYTES_A_STEP; rows.next()) {
             Rows row = ErasedRow.orElse(rows.row(), erased);
             long until = rows.until();
+            settleLastDelete(row.partition);
             if (isOldest && row.stamp <= horizon.valuesThrough()) {
-                onExpired(row);
+                note(row, givenUp.expired);
             } else if (isNeeded(row, until)) {
-                writer.add(row, until, true);
-            } else if (row.isDelete && until == Rows.NEVER && row.stamp > horizon.tombstonesThrough()) {
-                writer.add(row, until, false);
+                writer.addInTurn(row, until, Delete.HIDES_VALUES);
+            } else if (row.isDelete && until == Rows.NEVER) {
+                onTombstone(row);
             }
             bytes += (long) BYTES_A_ROW + row.keyLength + row.sectionsLength;
         }
@@ -80,19 +93,40 @@ public final class Rewrite {
 
     /** Makes the file durable, or returns null if no row was needed. */
     public @Nullable ValueFile finish() throws IOException {
+        settleLastDelete(PartitionIds.END);
         return writer.finish();
     }
 
-    /** Returns each partition's last row that was given up because values expire. */
-    public List<Position> expired() {
-        return expired;
+    /** Call it after {@link #finish}. It names deletes only where Kafka's consumers might have wanted them. */
+    public GivenUp givenUp() {
+        return givenUp;
     }
 
-    private void onExpired(Rows row) {
-        if (!expired.isEmpty() && expired.get(expired.size() - 1).partition() == row.partition) {
-            expired.remove(expired.size() - 1);
+    private void onTombstone(Rows row) throws IOException {
+        if (row.stamp > horizon.tombstonesThrough()) {
+            writer.addInTurn(row, Rows.NEVER, Delete.TOMBSTONE);
+        } else if (horizon.keepsEnds()) {
+            lastDelete = ErasedRow.copyOf(row);
+        } else if (!horizon.equals(Horizon.OF_SNAPSHOTS)) {
+            note(row, givenUp.deletes);
         }
-        expired.add(new Position(row.stamp, row.partition, row.sequence));
+    }
+
+    private void settleLastDelete(long nextPartition) throws IOException {
+        Rows delete = lastDelete;
+        lastDelete = null;
+        if (delete != null && delete.partition == nextPartition) {
+            note(delete, givenUp.deletes);
+        } else if (delete != null) {
+            writer.addInTurn(delete, Rows.NEVER, Delete.LAST_ROW);
+        }
+    }
+
+    private static void note(Rows row, List<Position> lasts) {
+        if (!lasts.isEmpty() && lasts.get(lasts.size() - 1).partition() == row.partition) {
+            lasts.remove(lasts.size() - 1);
+        }
+        lasts.add(new Position(row.stamp, row.partition, row.sequence));
     }
 
     /**

@@ -98,11 +98,16 @@ public final class SnapshotScan {
                     && row.stamp <= point
                     && (query.isOfLog || !row.isDelete)
                     && hasPrefix(row, prefixes)) {
-                int start = body.size();
-                row.writeKey(body);
-                row.writeSections(body);
-                piece.add(query.isOfLog ? row.stamp : point, partition, sequence, 1, body.size() - start);
-                bytes += body.size() - start;
+                long stamp = query.isOfLog ? row.stamp : point;
+                if (row.isLarge()) {
+                    synchronized (Rows.LARGE_TURN) {
+                        bytes += copy(row, stamp, piece);
+                        pieces.add(finish(piece));
+                    }
+                    piece = new Piece.Builder(indexBytes);
+                } else {
+                    bytes += copy(row, stamp, piece);
+                }
                 if (body.size() >= PIECE_BYTES) {
                     pieces.add(finish(piece));
                     piece = new Piece.Builder(indexBytes);
@@ -130,6 +135,15 @@ public final class SnapshotScan {
             }
         }
         return last;
+    }
+
+    /** Adds a row to the present piece, and returns its size. */
+    private int copy(Rows row, long stamp, Piece.Builder piece) {
+        int start = body.size();
+        row.writeKey(body);
+        row.writeSections(body);
+        piece.add(stamp, row.partition, row.sequence, 1, body.size() - start);
+        return body.size() - start;
     }
 
     private Piece finish(Piece.Builder piece) {

@@ -8,6 +8,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
+import braid.compaction.StoredValues;
 import braid.link.Futures;
 import braid.metadata.CatalogSync;
 import braid.metadata.Census;
@@ -24,6 +25,7 @@ import braid.recovery.Succession;
 import braid.recovery.salvage.LogComparer.Comparison;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +79,7 @@ public final class ReplicaDisposer {
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.spreader = spreader;
-        this.comparer = new LogComparer(shards, context.peers());
+        this.comparer = new LogComparer(shards, context.peers(), catalog);
         this.lostFiles = lostFiles;
         this.lostSuccessors = new LostSuccessors(catalog, context.leaders());
     }
@@ -86,6 +88,7 @@ public final class ReplicaDisposer {
         comparer.serve(context.dispatcher());
         lostFiles.start();
         replicas.onSuperseded(this::onLaterEra);
+        replicas.guardEras(this::mayJoinUncompared);
         catalog.onChange(this::setAside);
         context.loop().every(TICK_MICROS, this::look);
         setAside();
@@ -120,6 +123,18 @@ public final class ReplicaDisposer {
             setAside();
             spreader.compareWith(node);
         }
+    }
+
+    /**
+     * A recovery may have kept a replica's whole log, but not the latest values that it names. Only a node that took part is sure to
+     * have been asked for those.
+     */
+    private boolean mayJoinUncompared(int shard, long term) {
+        Shard own = shards.get(shard);
+        return own == null
+                || !StoredValues.areListedIn(own)
+                || (catalog.replicasOf(shard).contains(context.self())
+                        && (isBeingTakenOver(shard) || Eras.of(presentTerm(shard)) == Eras.of(term)));
     }
 
     private void setAside() {
@@ -219,7 +234,7 @@ public final class ReplicaDisposer {
         int shard = leftOut.shard();
         if (lostSuccessors.include(shard)) {
             long kept = comparer.hasChanges(leftOut) ? Stamps.NONE : Comparison.ALL;
-            return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), kept, true)));
+            return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), kept)));
         }
         Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
@@ -229,7 +244,7 @@ public final class ReplicaDisposer {
             return comparer.compare(leftOut, successionOf(shard), holder.get(), soundCopiesOf(shard, census) < 2)
                     .handle((found, unanswered) -> Optional.ofNullable(found));
         }
-        return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), Comparison.ALL, true)));
+        return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), Comparison.ALL)));
     }
 
     private CompletableFuture<?> saveAndDiscard(List<Comparison> compared, boolean wholly) {
@@ -397,7 +412,7 @@ public final class ReplicaDisposer {
 
     private Comparison wholeCatalog() {
         return new Comparison(
-                requireNonNull(replicas.status(Catalog.SHARD)), presentTerm(Catalog.SHARD), Comparison.ALL, true);
+                requireNonNull(replicas.status(Catalog.SHARD)), presentTerm(Catalog.SHARD), Comparison.ALL);
     }
 
     /** Returns a node with the shard's present log. Without a leader, most of the others must have it: they may need this node's vote. */

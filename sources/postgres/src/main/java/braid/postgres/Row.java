@@ -17,6 +17,15 @@ record Row(Layout layout, @Nullable String[] values, BitSet absent) {
         return absent.isEmpty();
     }
 
+    boolean hasValuesOf(List<String> key) {
+        for (String name : key) {
+            if (values[layout.names().indexOf(name)] == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns how much of the heap it can take. */
     long bytes() {
         return Tally.bytesOf(Arrays.asList(values));

@@ -34,6 +34,7 @@ public final class SourceCheck {
 
     /** Throws unless a new source can capture all its tables, and would take no other's slot. */
     public static void requireNew(SourceConfig source) throws SQLException {
+        source.url().requireNoIdleOption();
         requireNone(problems(source));
         try (Database database = Database.forQueries(source)) {
             if (Slot.find(database, source).isPresent()) {
@@ -50,7 +51,7 @@ public final class SourceCheck {
 
     private static void requireNone(List<String> problems) {
         if (!problems.isEmpty()) {
-            throw new SourceException(SourceException.Kind.NOT_READY, String.join(" ", problems));
+            throw new SourceException(SourceException.Kind.NOT_READY, String.join("\n", problems));
         }
     }
 
@@ -119,13 +120,25 @@ public final class SourceCheck {
     }
 
     private void checkTables(Database database, boolean each) throws SQLException {
-        Publication.find(database, source).flatMap(Publication::problem).ifPresent(problems::add);
-        List<TableSurvey.Finding> tables = new TableSurvey(database, source).all();
-        if (tables.isEmpty()) {
+        Optional<Publication> publication = Publication.find(database, source);
+        publication.flatMap(Publication::problem).ifPresent(problems::add);
+        TableSurvey.Result survey = new TableSurvey(database, source).all();
+        if (survey.findings().isEmpty()) {
             problems.add("No table matches " + String.join(" or ", source.tables()) + ". Correct the pattern.");
+        } else if (each) {
+            problems.addAll(source.idlePatterns(new TableSurvey(database, source).allNames()));
         }
-        if (each) {
-            tables.forEach(table -> table.problem().ifPresent(problems::add));
+        if (!each) {
+            return;
         }
+        if (publication.isEmpty() && survey.findings().stream().anyMatch(TableSurvey.Finding::needsSuperuser)) {
+            problems.add(
+                    "Some tables belong to a superuser, who must publish them. Run CREATE PUBLICATION %s; ALTER PUBLICATION %s OWNER TO %s."
+                            .formatted(
+                                    source.slot(),
+                                    source.slot(),
+                                    quote(source.url().user())));
+        }
+        survey.findings().forEach(found -> problems.addAll(found.problems()));
     }
 }

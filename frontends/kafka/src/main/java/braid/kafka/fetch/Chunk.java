@@ -1,5 +1,7 @@
 package braid.kafka.fetch;
 
+import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,11 @@ final class Chunk {
     /** Returns its size before compression. */
     int size() {
         return plain.readableBytes();
+    }
+
+    /** Returns false also for the bare batch that ends a compacted partition whose last records are gone. */
+    boolean hasRecords() {
+        return size() > RECORD_BATCH_OVERHEAD;
     }
 
     /** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain. */
