@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
@@ -11,6 +10,7 @@ import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.ToGroup;
@@ -46,9 +46,12 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
             return;
         }
         if (group != null && !token.owns(request.group(), group.owner())) {
-            throw forbidden(group.owner().isEmpty()
-                    ? "has no owner yet. Ask an admin to run 'braid group set' on it with --owner %s.".formatted(token.owner())
-                    : "belongs to '%s', and this token to '%s'. Use another name.".formatted(group.owner(), token.owner()));
+            throw forbidden(
+                    group.owner().isEmpty()
+                            ? "has no owner yet. Ask an admin to run 'braid group set' on it with --owner %s."
+                                    .formatted(token.owner())
+                            : "belongs to '%s', and this token to '%s'. Use another name."
+                                    .formatted(group.owner(), token.owner()));
         }
         // An owner's tokens share a Kafka group, and each may read other topics of it.
         boolean isShared = group != null && group.kind() == Kind.KAFKA && !manages;

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.group.CoordinatorProtocol.PeekGroups;
@@ -24,6 +23,7 @@ import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;

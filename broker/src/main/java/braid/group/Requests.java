@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
@@ -28,6 +27,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
@@ -328,14 +328,19 @@ final class Requests {
         });
     }
 
-    private CompletableFuture<GroupStatus> setOwner(Coordinator coordinator, SetGroupOwner set, GroupAuthorizer permit) {
+    private CompletableFuture<GroupStatus> setOwner(
+            Coordinator coordinator, SetGroupOwner set, GroupAuthorizer permit) {
         Edits.checkName("owner", set.owner());
-        return manage(coordinator, permit, group -> Edits.inactive(group, set.group()).withOwner(set.owner()), (before, after) -> {
-            if (!after.equals(before)) {
-                coordinator.admitOnce(set.ticket());
-            }
-            return after;
-        });
+        return manage(
+                coordinator,
+                permit,
+                group -> Edits.inactive(group, set.group()).withOwner(set.owner()),
+                (before, after) -> {
+                    if (!after.equals(before)) {
+                        coordinator.admitOnce(set.ticket());
+                    }
+                    return after;
+                });
     }
 
     private interface Outcome {

@@ -1,8 +1,8 @@
 package braid.peer;
 
-import braid.catalog.Schema.Holding;
-import braid.catalog.Schema;
 import braid.catalog.Catalog;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -134,7 +134,11 @@ public final class IsolationCheck {
                     List<Integer> nodes = catalog.replicasOf(shard);
                     return nodes.stream().anyMatch(lost::contains)
                             && possibleVotersOf(shard, nodes).stream()
-                                    .allMatch(voters -> isMostOf(voters, voters.stream().filter(lost::contains).count())
+                                    .allMatch(voters -> isMostOf(
+                                                    voters,
+                                                    voters.stream()
+                                                            .filter(lost::contains)
+                                                            .count())
                                             && hasLostMostOf(voters));
                 })
                 .toList();
@@ -145,7 +149,9 @@ public final class IsolationCheck {
         Holding holding = nodes.size() > COPIES ? context.catalog().get(Schema.HOLDING, shard) : null;
         return holding == null
                 ? List.of(nodes)
-                : holding.caughtUp().isEmpty() ? List.of(holding.replicas()) : List.of(holding.replicas(), holding.wanted());
+                : holding.caughtUp().isEmpty()
+                        ? List.of(holding.replicas())
+                        : List.of(holding.replicas(), holding.wanted());
     }
 
     /** Neighbours by id are spread over the zones. */

@@ -1,7 +1,5 @@
 package braid.client;
 
-import braid.model.Right.Level;
-import braid.protocol.SecurityProtocol.WhoAmI;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -12,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.Partitioner;
+import braid.model.Right.Level;
 import braid.model.ShardMap;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
@@ -56,6 +55,7 @@ import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.protocol.TableProtocol.ChangeRetention;
 import braid.protocol.TableProtocol.DropTable;
 import braid.protocol.TableProtocol.KeptTables;

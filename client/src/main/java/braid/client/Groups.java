@@ -1,6 +1,5 @@
 package braid.client;
 
-import braid.protocol.GroupProtocol.SetGroupOwner;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +22,7 @@ import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;

@@ -1,5 +1,8 @@
 package braid.client;
 
+import org.jspecify.annotations.Nullable;
+import braid.model.Header;
+import braid.wire.Bytes;
 import braid.protocol.NamedWriterProtocol.DropWriter;
 import braid.protocol.NamedWriterProtocol.ListWriters;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
@@ -23,6 +26,21 @@ public final class NamedWriters {
     /** Ends a name's writer. The changes that were refused because a shard lost them after a move count as saved from then on. */
     public CompletableFuture<Void> acceptLoss(String name) {
         return client.claim(name, true).thenAccept(found -> {});
+    }
+
+    /**
+     * Saves one change that is too large for a plain writer, under a name that lasts for that change alone. The name is dropped first too,
+     * since the mark of an interrupted attempt would pass this change for saved.
+     */
+    public CompletableFuture<Void> writeAlone(
+            String name, String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        return drop(name)
+                .thenCompose(dropped -> client.openNamedWriter(name))
+                .thenCompose(writer -> {
+                    writer.write(table, key, value, headers, Bytes.utf8("1"));
+                    return writer.flush().whenComplete((saved, error) -> writer.close());
+                })
+                .thenCompose(saved -> drop(name));
     }
 
     /** Ends a name's writer, and forgets its checkpoint and its positions. Needs the right to write the name. */

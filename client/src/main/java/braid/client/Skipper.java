@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.Limits;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -171,8 +172,14 @@ final class Skipper {
                 .thenCompose(isSaved -> isSaved
                         ? completedFuture(null)
                         : client.inTime(
-                                client.writer().write(deadLetters, key, change.value(), headers),
+                                write(key, change.value(), headers),
                                 "The copy cannot be saved in '" + deadLetters + "' now, so nothing is skipped."));
+    }
+
+    private CompletableFuture<?> write(Bytes key, @Nullable Bytes value, List<Header> headers) {
+        return value != null && value.length() > Limits.VALUE_BYTES
+                ? client.namedWriters().writeAlone(deadLetters + ".copy", deadLetters, key, value, headers)
+                : client.writer().write(deadLetters, key, value, headers);
     }
 
     /** An earlier attempt may have failed after its copy. A token that may only write the table cannot look. */

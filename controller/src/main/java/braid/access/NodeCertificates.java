@@ -172,7 +172,8 @@ final class NodeCertificates {
     /** One that this node shows itself ends with no other node's removal. */
     private boolean isAnothers(String hash) {
         return !own.contains(hash)
-                && catalog.members().stream().anyMatch(member -> usedBy(member.node()).contains(hash));
+                && catalog.members().stream()
+                        .anyMatch(member -> usedBy(member.node()).contains(hash));
     }
 
     /** A host that has answered at a member's address is none, since the restore may need its vote. */
@@ -201,7 +202,9 @@ final class NodeCertificates {
     private boolean hasRemovalWithoutRecord() {
         Schema.Retired retired = catalog.get(Schema.RETIRED, "");
         return retired != null
-                && retired.nodes().stream().map(this::usedBy).anyMatch(used -> used.isEmpty() || used.size() == KEPT_A_NODE)
+                && retired.nodes().stream()
+                        .map(this::usedBy)
+                        .anyMatch(used -> used.isEmpty() || used.size() == KEPT_A_NODE)
                 && catalog.members().stream()
                         .noneMatch(member -> usedBy(member.node()).isEmpty());
     }

@@ -112,14 +112,16 @@ final class TokenStore {
     /** A first token is in the nodes' own files, and stays listed. */
     private CompletableFuture<?> forgetRevoked(Editor editor) {
         List<Token> revoked = catalog.all(TOKEN, "").stream()
-                .filter(token ->
-                        token.revoked() && !isForgotten(token) && !token.name().equals(security.first().name()))
+                .filter(token -> token.revoked()
+                        && !isForgotten(token)
+                        && !token.name().equals(security.first().name()))
                 .toList();
         List<Token> due = revoked.stream().filter(revokedLastRound::contains).toList();
         revokedLastRound = Set.copyOf(revoked);
         return due.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : editor.edit(draft -> due.forEach(token -> draft.put(TOKEN, token.hash(), new Token(token.name(), "", token.hash(), List.of(), true))));
+                : editor.edit(draft -> due.forEach(token ->
+                        draft.put(TOKEN, token.hash(), new Token(token.name(), "", token.hash(), List.of(), true))));
     }
 
     /** Returns the token with a hash, as this node's copy of the catalog has it. */

@@ -1,6 +1,5 @@
 package braid.control;
 
-import java.util.function.BooleanSupplier;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.founding.CatalogDiscovery;
@@ -45,6 +44,7 @@ import braid.shard.Shards;
 import braid.shard.move.MoveSteps;
 import braid.source.SourceStatuses;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +61,17 @@ public final class Control {
     private final LeaderHandover handover;
     private final RangeMover mover;
 
-    private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes, BooleanSupplier cutOff) {
+    private Control(
+            NodeContext context,
+            Shards shards,
+            CatalogCopy catalog,
+            LongSupplier historyBytes,
+            BooleanSupplier cutOff) {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
         LostFiles lostFiles = new LostFiles(context.host(), shards, catalog);
-        surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, cutOff, lostFiles::losses);
+        surveyor = new Surveyor(
+                context, shards, catalog, historyBytes, slowCheck::isOnProbation, cutOff, lostFiles::losses);
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
         CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);
@@ -124,7 +130,12 @@ public final class Control {
         context.counters().add("lost_files", () -> lostFiles.losses().files().size());
     }
 
-    public static Control start(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes, BooleanSupplier cutOff) {
+    public static Control start(
+            NodeContext context,
+            Shards shards,
+            CatalogCopy catalog,
+            LongSupplier historyBytes,
+            BooleanSupplier cutOff) {
         return new Control(context, shards, catalog, historyBytes, cutOff);
     }
 

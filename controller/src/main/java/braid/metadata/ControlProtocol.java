@@ -1,6 +1,5 @@
 package braid.metadata;
 
-import braid.wire.Since;
 import braid.catalog.Catalog;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
@@ -13,6 +12,7 @@ import braid.protocol.FoundingProtocol.Founded;
 import braid.replication.ReplicaStatus;
 import braid.shard.write.ShardLoad;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -107,9 +107,9 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             NodeUsage usage,
             List<ShardLoad> loads,
             long writtenPartitions,
- @Since(CUT_OFF_SINCE) boolean cutOff) {
- static final int CUT_OFF_SINCE = 9;
-}
+            @Since(CUT_OFF_SINCE) boolean cutOff) {
+        static final int CUT_OFF_SINCE = 9;
+    }
 
     /** A shard's leader says that the shard has become too busy to wait for the next reading of the loads. */
     @Tag(1640)

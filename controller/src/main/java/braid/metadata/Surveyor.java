@@ -176,6 +176,6 @@ public final class Surveyor {
                         .map(shard -> shard.sampler().read(shard.id()))
                         .toList(),
                 shards.writtenPartitions(),
- context.peers().links().hello().clusterVersion() >= Report.CUT_OFF_SINCE && cutOff.getAsBoolean());
+                context.peers().links().hello().clusterVersion() >= Report.CUT_OFF_SINCE && cutOff.getAsBoolean());
     }
 }

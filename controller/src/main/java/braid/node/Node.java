@@ -146,7 +146,12 @@ public final class Node {
 
         Counters counters = context.counters();
         counters.add("tick_micros", rounds::tickMicros);
-        counters.add("rolled_back", () -> counters.rollbackSigns().isUnexplained(catalog.recoveries().size()) ? 1 : 0);
+        counters.add(
+                "rolled_back",
+                () -> counters.rollbackSigns()
+                                .isUnexplained(catalog.recoveries().size())
+                        ? 1
+                        : 0);
         counters.add("links", links::count);
         counters.add("links_to_nodes", links::countToNodes);
         counters.add("partitions_examined_total", storage::partitionsExamined);

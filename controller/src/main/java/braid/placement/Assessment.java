@@ -128,9 +128,8 @@ public final class Assessment {
 
     private ClusterStatus assess(NodeConfig asked, @Nullable String unformed) {
         if (catalog.nodes() > 0 && 2 * census.reports().size() <= catalog.nodes()) {
-            problems.add(
-                    "Node %d, which gave this answer, hears from only %d of %d nodes. It %s"
-                            .formatted(asked.id(), census.reports().size(), catalog.nodes(), ASK_ANOTHER));
+            problems.add("Node %d, which gave this answer, hears from only %d of %d nodes. It %s"
+                    .formatted(asked.id(), census.reports().size(), catalog.nodes(), ASK_ANOTHER));
         }
         if (unformed != null) {
             problems.add(unformed);

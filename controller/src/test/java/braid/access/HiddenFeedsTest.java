@@ -194,8 +194,11 @@ final class HiddenFeedsTest {
         BraidClient other = holderOf("other", "other", Level.READ, "wages");
         stored = world.await(admin.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)));
 
-        assertThat(world.await(admin.groups().list())).map(group -> group.owner()).containsExactly("", "");
-        assertThat(isForbidden(other.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)))).isTrue();
+        assertThat(world.await(admin.groups().list()))
+                .map(group -> group.owner())
+                .containsExactly("", "");
+        assertThat(isForbidden(other.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE))))
+                .isTrue();
         assertThat(isForbidden(other.groups().checkpoints("billing", "wages", null)))
                 .isTrue();
         assertThat(isForbidden(other.call(new ReadKafkaGroup("payroll")))).isTrue();

@@ -1,7 +1,5 @@
 package braid.control;
 
-import java.util.function.IntConsumer;
-import braid.config.NodeConfig;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +12,7 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Saved;
 import braid.client.Start;
+import braid.config.NodeConfig;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -27,6 +26,7 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,15 +66,25 @@ class NodesTest {
         TestCluster zoned = TestCluster.unstarted(3);
         List<String> zones = List.of("a", "a", "b", "c");
         IntConsumer start = node -> zoned.start(new NodeConfig(
-                node, TestCluster.address(node), TestCluster.address(node), zones.get(node), zoned.founders(), 3, 0, "", "",
-                NodeConfig.Policy.DEFAULT, NodeConfig.Tuning.DEFAULT));
+                node,
+                TestCluster.address(node),
+                TestCluster.address(node),
+                zones.get(node),
+                zoned.founders(),
+                3,
+                0,
+                "",
+                "",
+                NodeConfig.Policy.DEFAULT,
+                NodeConfig.Tuning.DEFAULT));
         IntStream.range(0, 3).forEach(start);
         zoned.init();
         zoned.awaitReady();
 
         start.accept(3);
 
-        assertThat(zoned.awaitStatus(now -> now.healthy() && now.nodes().size() == 4).shards())
+        assertThat(zoned.awaitStatus(now -> now.healthy() && now.nodes().size() == 4)
+                        .shards())
                 .allMatch(shard -> shard.replicas().containsAll(List.of(2, 3)));
     }
 

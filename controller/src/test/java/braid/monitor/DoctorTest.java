@@ -290,7 +290,8 @@ final class DoctorTest {
         ward.runFor(30);
 
         assertThat(ward.findingsThrough(4))
-                .anyMatch(finding -> finding.subject().equals("node 3") && finding.cause().contains("sends its clients away"));
+                .anyMatch(finding ->
+                        finding.subject().equals("node 3") && finding.cause().contains("sends its clients away"));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Cursor;
@@ -9,6 +8,7 @@ import braid.model.Stamps;
 import braid.protocol.ReadProtocol.Located;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.time.Instant;
@@ -377,7 +377,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     /** Gives a group without workers to the tokens of an owner. */
     @Tag(2250)
     @Since(9)
-    public record SetGroupOwner(String group, String owner, GroupTicket ticket) implements Request<GroupStatus>, ToGroup {}
+    public record SetGroupOwner(String group, String owner, GroupTicket ticket)
+            implements Request<GroupStatus>, ToGroup {}
 
     /** Makes a group pass over one change, with or without workers. Answers with the group as it is, or would be, then. */
     @Tag(1160)

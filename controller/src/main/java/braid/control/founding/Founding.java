@@ -99,7 +99,8 @@ public final class Founding {
     public boolean isKnownToBeNew() {
         BraidException obstacle = catalog.cluster() == 0 ? obstacle() : null;
         return !catalog.charter().formed()
-                && (obstacle == null || (obstacle.isRetryable() && founders.silent().isEmpty()));
+                && (obstacle == null
+                        || (obstacle.isRetryable() && founders.silent().isEmpty()));
     }
 
     private void note(Hello other) {

@@ -1,8 +1,8 @@
 package braid.json;
 
-import java.util.concurrent.CompletableFuture;
 import braid.client.Admin;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a shorter retention or a drop takes from a table.

@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 public record TableDropView(String table, boolean applied, RemovalView removes) {
     public static CompletableFuture<TableDropView> run(Admin admin, String table, boolean force) {
         return admin.previewDropTable(table)
-                .thenCompose(drop -> RemovalView.of(admin, drop.changes(), drop.uncountedShards(), admin.groupsStoppedBy(drop))
-                        .thenCompose(removes -> (force ? admin.dropTable(drop) : CompletableFuture.completedFuture(null))
-                                .thenApply(done -> new TableDropView(table, force, removes))));
+                .thenCompose(drop -> RemovalView.of(
+                                admin, drop.changes(), drop.uncountedShards(), admin.groupsStoppedBy(drop))
+                        .thenCompose(
+                                removes -> (force ? admin.dropTable(drop) : CompletableFuture.completedFuture(null))
+                                        .thenApply(done -> new TableDropView(table, force, removes))));
     }
 }

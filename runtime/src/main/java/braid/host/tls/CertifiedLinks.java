@@ -15,7 +15,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class CertifiedLinks {
     private record Shown(List<X509Certificate> chain, TlsContexts judgedBy) {
         boolean hasExpired(Instant now) {
-            return chain.stream().anyMatch(each -> each.getNotAfter().toInstant().isBefore(now));
+            return chain.stream()
+                    .anyMatch(each -> each.getNotAfter().toInstant().isBefore(now));
         }
     }
 

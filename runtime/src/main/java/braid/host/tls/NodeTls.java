@@ -1,7 +1,5 @@
 package braid.host.tls;
 
-import java.util.function.Function;
-import io.netty.handler.ssl.SslHandler;
 import braid.host.real.Address;
 import braid.host.real.HandshakeLimits;
 import braid.host.real.NetworkOptions;
@@ -12,10 +10,12 @@ import braid.wire.Bytes;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,8 +78,8 @@ public final class NodeTls {
                         + " --token-file or BRAID_TOKEN_FILE. A node needs the setting 'security'."));
         return options.withHandlers(
                 channel -> accept(channel, watched(channel, inUse -> inUse.accepting), refusal),
-                (channel, address) ->
-                        Tls.dial(channel, address, watched(channel, inUse -> inUse.dialling), why -> warn(address, why)));
+                (channel, address) -> Tls.dial(
+                        channel, address, watched(channel, inUse -> inUse.dialling), why -> warn(address, why)));
     }
 
     /** Adds TLS to a connection that a frontend has accepted. A caller without TLS is sent {@code refusal} as it is. */

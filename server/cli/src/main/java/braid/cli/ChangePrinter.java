@@ -11,14 +11,12 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.Base64;
-import java.util.regex.Pattern;
 
 /** Prints one line for each change. */
 final class ChangePrinter {
     /** What would break a line in two, or be taken by a terminal as an order. */
-
-
     private final PrintStream out;
+
     private final boolean json;
     private final StreamFinder streams;
     private final ChangeWriter writer;

@@ -69,7 +69,11 @@ final class DoctorCommand extends ClientCommand {
         StringBuilder text = new StringBuilder();
         for (Finding finding : diagnosis.findings()) {
             text.append("%s: %s\n  %s\n  Remedy: %s\n\n"
-                    .formatted(finding.severity(), Output.escaped(finding.subject()), Output.escaped(finding.cause()), Output.escaped(finding.remedy())));
+                    .formatted(
+                            finding.severity(),
+                            Output.escaped(finding.subject()),
+                            Output.escaped(finding.cause()),
+                            Output.escaped(finding.remedy())));
         }
         if (!diagnosis.heaviest().isEmpty()) {
             text.append("Heaviest:\n");

@@ -259,7 +259,11 @@ final class FeedCommand {
                 throw invalid(
                         "'" + name + "' is a table. Its own feed lasts as long as it does. See 'braid table drop'.");
             }
-            Preview preview = new Preview(name, new ArrayList<>(), new ArrayList<>(), client.await(client.admin().areGroupsHidden()));
+            Preview preview = new Preview(
+                    name,
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    client.await(client.admin().areGroupsHidden()));
             List<List<String>> rows = new ArrayList<>();
             for (GroupSummary group : client.await(client.groups().list())) {
                 if (group.feeds().contains(name)) {
@@ -268,10 +272,13 @@ final class FeedCommand {
                     rows.add(List.of(group.name(), kafka ? "lose the topic" : "be dropped with its checkpoints"));
                 }
             }
-            String groups = rows.isEmpty() ? (preview.groupsHidden ? "No group of yours reads it." : "No group reads it.") : Output.table(List.of("GROUP", "WOULD"), rows);
+            String groups = rows.isEmpty()
+                    ? (preview.groupsHidden ? "No group of yours reads it." : "No group reads it.")
+                    : Output.table(List.of("GROUP", "WOULD"), rows);
             output().print(
                             preview,
-                            groups + GroupCommand.noteIf(preview.groupsHidden) + "\nNothing has changed. Add --force to drop " + name
+                            groups + GroupCommand.noteIf(preview.groupsHidden)
+                                    + "\nNothing has changed. Add --force to drop " + name
                                     + ", whose cursors then never work again.");
         }
     }

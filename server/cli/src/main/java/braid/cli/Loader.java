@@ -95,17 +95,8 @@ final class Loader {
         }
     }
 
-    /** The name lasts for one change. It is dropped first too, since an interrupted put's mark would pass this change for saved. */
     private CompletableFuture<?> writeOutsize(ChangeInput change) {
-        String name = table + ".salvage";
-        return client.namedWriters()
-                .drop(name)
-                .thenCompose(dropped -> client.openNamedWriter(name))
-                .thenComposeAsync(writer -> {
-                    writer.write(table, change.key(), change.value(), change.headers(), Bytes.utf8("1"));
-                    return writer.flush().whenCompleteAsync((saved, error) -> writer.close());
-                })
-                .thenCompose(saved -> client.namedWriters().drop(name));
+        return client.namedWriters().writeAlone(table + ".salvage", table, change.key(), change.value(), change.headers());
     }
 
     private void await(Write oldest) {

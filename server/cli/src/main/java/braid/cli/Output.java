@@ -1,13 +1,14 @@
 package braid.cli;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
+
 import braid.json.Json;
 import braid.model.BraidException;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Prints a result for people, or with {@code --json} as one line for programs. */
 final class Output {
@@ -27,7 +28,12 @@ final class Output {
 
     /** Prints {@code text}, or else {@code data}: records, lists and maps, with their names in snake case. */
     void print(Object data, String text) {
-        out.println(json ? Json.write(data) : Stream.of(text.stripTrailing().split("\n", -1)).map(Output::escaped).collect(joining("\n")));
+        out.println(
+                json
+                        ? Json.write(data)
+                        : Stream.of(text.stripTrailing().split("\n", -1))
+                                .map(Output::escaped)
+                                .collect(joining("\n")));
     }
 
     void error(BraidException error) {

@@ -118,7 +118,9 @@ class AdminCommandsTest {
             cluster.kill(2);
 
             shell.run("cluster", "recover", "every").failedWith(ErrorCode.INVALID_ARGUMENT, "or 'catalog'");
-            assertThat(shell.run("cluster", "recover", 0).succeeded()).contains("whose log").doesNotContain("1970");
+            assertThat(shell.run("cluster", "recover", 0).succeeded())
+                    .contains("whose log")
+                    .doesNotContain("1970");
 
             assertThat(json(shell, "cluster", "recover", "all").get("shards"))
                     .hasSameSizeAs(json(shell, "cluster", "status").get("shards"));

@@ -1,8 +1,5 @@
 package braid.cli;
 
-import braid.protocol.AdminProtocol.NodeStatus;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
 import static braid.cli.SecuredCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +7,11 @@ import braid.authority.Authority;
 import braid.client.BraidClient;
 import braid.host.tls.Credentials;
 import braid.host.tls.NodeFolder;
+import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.StatsProtocol.GetStats;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,6 +20,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -98,13 +98,19 @@ final class CertificateRenewalTest {
             }
             try (BraidClient client = BraidClient.builder()
                     .servers(cluster.nodes.address(0))
-                    .credentials(Credentials.of(renewed.ca(), cluster.nodes.credentials().token()))
+                    .credentials(Credentials.of(
+                            renewed.ca(), cluster.nodes.credentials().token()))
                     .build()) {
-            while (!client.await(client.admin().status()).nodes().stream().map(NodeStatus::up).toList().equals(List.of(true, true, false))) {
-                assertThat(deadline - System.nanoTime()).as("time left for node 2 to be shut out").isPositive();
-                Thread.sleep(50);
+                while (!client.await(client.admin().status()).nodes().stream()
+                        .map(NodeStatus::up)
+                        .toList()
+                        .equals(List.of(true, true, false))) {
+                    assertThat(deadline - System.nanoTime())
+                            .as("time left for node 2 to be shut out")
+                            .isPositive();
+                    Thread.sleep(50);
+                }
             }
-}
         }
     }
 

@@ -1,7 +1,5 @@
 package braid.cli;
 
-import braid.protocol.MonitorProtocol.Diagnose;
-import braid.protocol.Use;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,8 @@ import braid.cli.SecuredCluster.Issued;
 import braid.host.tls.Secrets;
 import braid.model.Right;
 import braid.model.Right.Level;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.Use;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -218,7 +218,8 @@ final class KafkaSecurityTest extends SecuredFixture {
                     .map(partition -> new TopicPartition("wages", partition.partition()))
                     .toList());
             while (cluster.admin.call(new Diagnose()).join().heaviest().stream()
-                    .noneMatch(use -> use.resource() == Use.Resource.READS && use.tenant().equals(Use.Tenant.token(key.name())))) {
+                    .noneMatch(use -> use.resource() == Use.Resource.READS
+                            && use.tenant().equals(Use.Tenant.token(key.name())))) {
                 cluster.admin.writer().put("wages", "ada", "paid").join();
                 consumer.poll(Duration.ofMillis(100));
             }

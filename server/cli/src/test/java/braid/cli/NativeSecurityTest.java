@@ -1,6 +1,5 @@
 package braid.cli;
 
-import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import static braid.cli.SecuredCluster.PATIENCE;
 import static braid.cli.SecuredCluster.assertRefused;
 import static braid.model.ErrorCode.ALREADY_EXISTS;
@@ -48,6 +47,7 @@ import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Deliver;
@@ -255,15 +255,26 @@ final class NativeSecurityTest extends SecuredFixture {
         BraidClient other = cluster.connect(cluster.token("finance", rights));
         cluster.admin.groups().declare("ledger", "orders", Start.latest()).join();
 
-        assertRefused(FORBIDDEN, "braid group set", () -> other.call(new ReadKafkaGroup("ledger")).join());
+        assertRefused(
+                FORBIDDEN,
+                "braid group set",
+                () -> other.call(new ReadKafkaGroup("ledger")).join());
         namesake.call(new ReadKafkaGroup("ledger")).join();
-        assertThat(namesake.groups().list().join()).extracting(GroupSummary::name).containsExactly("ledger");
-        assertRefused(FORBIDDEN, "admin", () -> namesake.groups().setOwner("ledger", "finance").join());
+        assertThat(namesake.groups().list().join())
+                .extracting(GroupSummary::name)
+                .containsExactly("ledger");
+        assertRefused(
+                FORBIDDEN,
+                "admin",
+                () -> namesake.groups().setOwner("ledger", "finance").join());
 
         cluster.admin.groups().setOwner("ledger", "finance").join();
 
         assertThat(other.call(new ReadKafkaGroup("ledger")).join().offsets()).isNotEmpty();
-        assertRefused(FORBIDDEN, "belongs to 'finance'", () -> namesake.call(new ReadKafkaGroup("ledger")).join());
+        assertRefused(
+                FORBIDDEN,
+                "belongs to 'finance'",
+                () -> namesake.call(new ReadKafkaGroup("ledger")).join());
         cluster.admin.groups().drop("ledger").join();
     }
 
@@ -273,12 +284,19 @@ final class NativeSecurityTest extends SecuredFixture {
         String ca = "--ca=" + cluster.ca();
         cluster.admin.admin().createTable("lonely", 1).join();
         for (String names : List.of("*", "lonely,changes")) {
-            List<Right> rights = Stream.of(names.split(",", -1)).map(name -> new Right(Level.ADMIN, name)).toList();
-            String token = "--token-file=" + Files.writeString(folder.resolve("token"), cluster.token("owner", rights).secret());
-            for (String command : List.of("table drop lonely", "table set lonely --retention 1s", "feed drop changes", "group resume")) {
-                String preview = shell.run((Object[]) (command + " " + ca + " " + token).split(" ", -1)).out();
+            List<Right> rights = Stream.of(names.split(",", -1))
+                    .map(name -> new Right(Level.ADMIN, name))
+                    .toList();
+            String token = "--token-file="
+                    + Files.writeString(
+                            folder.resolve("token"),
+                            cluster.token("owner", rights).secret());
+            for (String command : List.of(
+                    "table drop lonely", "table set lonely --retention 1s", "feed drop changes", "group resume")) {
+                String preview = shell.run((Object[]) (command + " " + ca + " " + token).split(" ", -1))
+                        .out();
                 assertThat(preview).isNotEmpty();
-assertThat(preview.contains("other owners")).as(preview).isEqualTo(!names.equals("*"));
+                assertThat(preview.contains("other owners")).as(preview).isEqualTo(!names.equals("*"));
             }
         }
     }

@@ -43,14 +43,14 @@ class RecoveryReportTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aLogWithNoChangesIsNotDated() {
         assertThat(RecoveryReport.of(List.of(step(0, 0, null)), false)).contains("whose log has no changes");
-=======
+    }
+
+    @Test
     void aSurvivorThatLacksFilesIsNamed() {
         assertThat(RecoveryReport.of(List.of(step(0, 9, null), step(1, 9, null).lackingFiles()), false))
                 .contains("The survivor of shard 1 is still copying");
->>>>>>> next
     }
 
     private static Recovered step(int shard, int second, OtherSurvivor other) {

@@ -1,6 +1,5 @@
 package braid.simulation.cluster;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +31,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,7 +105,9 @@ class ForgottenRemovalTest {
 
     @ExpectedToFail
     void aNodeThatHasMissedARemovalGivesTheHostNoCatalogUnderItsOldId() throws IOException {
-        assertThat(membersKnownToARemovedHostByANodeThatMissedIt(3)).as(ExpectedToFail.SYMPTOM).isEmpty();
+        assertThat(membersKnownToARemovedHostByANodeThatMissedIt(3))
+                .as(ExpectedToFail.SYMPTOM)
+                .isEmpty();
     }
 
     private Collection<?> membersKnownToARemovedHostByANodeThatMissedIt(int id) throws IOException {
@@ -113,7 +115,10 @@ class ForgottenRemovalTest {
         start(5, NEWCOMER);
         world.host("db2").kill();
         world.await(client.admin().remove(3));
-        Stream.of("db0", "db1", "db3", "db5").map(world::host).filter(SimHost::isUp).forEach(SimHost::kill);
+        Stream.of("db0", "db1", "db3", "db5")
+                .map(world::host)
+                .filter(SimHost::isUp)
+                .forEach(SimHost::kill);
         world.host("db2").restart();
         start(2, "founder");
         world.host("db3").disk().wipe();

@@ -85,6 +85,18 @@ class SkipTest {
     }
 
     @Test
+    void aValueThatOnlyANamedWriterCanSaveGetsItsCopyToo() {
+        Bytes value = Bytes.utf8("x".repeat(2 << 20));
+        var source = rig.world.await(rig.client.openNamedWriter("source"));
+        source.put("orders", Bytes.utf8("large"), value, Bytes.utf8("1"));
+        rig.world.await(source.flush());
+
+        skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)).deadLetters("rejects"));
+
+        assertThat(read(ReadOptions.feed("rejects"))).map(Change::value).containsExactly(value);
+    }
+
+    @Test
     void aSkipThatFailsAfterItsCopyMakesNoSecondOne() {
         Change bad = all.get(7);
         SimHost desk = rig.world.host("desk");

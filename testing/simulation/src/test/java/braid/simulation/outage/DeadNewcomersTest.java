@@ -26,7 +26,8 @@ final class DeadNewcomersTest extends Story {
         save("after");
         pass(5);
 
-        assertThat(List.of(node(0), node(1))).allMatch(node -> node.node().reach().trouble().isEmpty());
+        assertThat(List.of(node(0), node(1)))
+                .allMatch(node -> node.node().reach().trouble().isEmpty());
     }
 
     private static boolean isGoingToOthers(Holding holding) {

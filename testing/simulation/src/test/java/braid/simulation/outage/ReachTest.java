@@ -1,5 +1,6 @@
 package braid.simulation.outage;
 
+import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.SimNode;
@@ -47,6 +48,16 @@ final class ReachTest extends Story {
         List.of(3, 4).forEach(id -> node(id).host.pause());
         pass(5);
         assertThat(everInTrouble).isEmpty();
+    }
+
+    @ExpectedToFail
+    void mostServeThoughANodeStopsWhoseNeighbourIsCutFromTheOtherSet() {
+        List.of(0, 1, 2).forEach(other -> network.cut(node(3).name(), node(other).name()));
+        pass(5);
+        node(4).host.kill();
+        pass(5);
+
+        assertThat(everInTrouble).as(ExpectedToFail.SYMPTOM).containsOnly(3);
     }
 
     private void assertOnlyOneInTrouble(int id) {

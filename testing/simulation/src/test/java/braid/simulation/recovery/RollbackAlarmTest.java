@@ -1,5 +1,7 @@
 package braid.simulation.recovery;
 
+import braid.model.Lineage;
+import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -80,6 +82,16 @@ final class RollbackAlarmTest extends Story {
         return changes.get(changes.size() - 1).cursor();
     }
 
+    @ExpectedToFail
+    void aCursorThatAReaderHasMadeUpRaisesNoAlarm() {
+        Cursor real = writeAndRead();
+        Lineage madeUp = real.lineage().withEpoch(real.lineage().leaderEpoch() + 1);
+
+        assertIsRefused(new Cursor(real.feedIdentity(), real.stream(), real.position(), madeUp));
+
+        assertThat(isAlarmed()).as(ExpectedToFail.SYMPTOM).isFalse();
+    }
+
     private void assertIsRefused(Cursor cursor) {
         assertRefused(
                 ErrorCode.CURSOR_UNSAFE,
@@ -90,7 +102,10 @@ final class RollbackAlarmTest extends Story {
         pass(5);
         boolean isFound = world.await(client().call(new Diagnose())).findings().stream()
                 .anyMatch(finding -> finding.ailment() == Ailment.ROLLED_BACK);
-        assertThat(sum(node -> node.isRunning() ? node.node().context().counters().valueOf("rolled_back") : 0) > 0)
+        assertThat(sum(node -> node.isRunning()
+                                ? node.node().context().counters().valueOf("rolled_back")
+                                : 0)
+                        > 0)
                 .as("the gauge on which the alert fires")
                 .isEqualTo(isFound);
         return isFound;
