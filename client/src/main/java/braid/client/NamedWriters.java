@@ -1,14 +1,14 @@
 package braid.client;
 
-import org.jspecify.annotations.Nullable;
 import braid.model.Header;
-import braid.wire.Bytes;
 import braid.protocol.NamedWriterProtocol.DropWriter;
 import braid.protocol.NamedWriterProtocol.ListWriters;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.NamedWriterProtocol.WriterList;
+import braid.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Manages the names of {@linkplain NamedWriter named writers}. */
 public final class NamedWriters {

@@ -1,6 +1,5 @@
 package braid.client;
 
-import braid.model.Limits;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.View;

@@ -5,7 +5,6 @@ import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.Words;
-import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -96,7 +95,8 @@ final class Loader {
     }
 
     private CompletableFuture<?> writeOutsize(ChangeInput change) {
-        return client.namedWriters().writeAlone(table + ".salvage", table, change.key(), change.value(), change.headers());
+        return client.namedWriters()
+                .writeAlone(table + ".salvage", table, change.key(), change.value(), change.headers());
     }
 
     private void await(Write oldest) {

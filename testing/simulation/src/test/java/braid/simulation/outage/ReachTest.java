@@ -1,8 +1,8 @@
 package braid.simulation.outage;
 
-import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import java.util.List;
@@ -52,7 +52,8 @@ final class ReachTest extends Story {
 
     @ExpectedToFail
     void mostServeThoughANodeStopsWhoseNeighbourIsCutFromTheOtherSet() {
-        List.of(0, 1, 2).forEach(other -> network.cut(node(3).name(), node(other).name()));
+        List.of(0, 1, 2)
+                .forEach(other -> network.cut(node(3).name(), node(other).name()));
         pass(5);
         node(4).host.kill();
         pass(5);

@@ -1,7 +1,5 @@
 package braid.simulation.recovery;
 
-import braid.model.Lineage;
-import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -10,8 +8,10 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import braid.testing.SimDisk;
