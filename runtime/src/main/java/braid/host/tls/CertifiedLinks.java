@@ -1,9 +1,9 @@
 package braid.host.tls;
 
+import java.security.cert.CertificateException;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +14,15 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** The open connections whose other ends have shown a certificate. Each lasts only for as long as its handshake would pass again. */
 final class CertifiedLinks {
     private record Shown(List<X509Certificate> chain, TlsContexts judgedBy) {
-        boolean hasExpired(Instant now) {
-            return chain.stream()
-                    .anyMatch(each -> each.getNotAfter().toInstant().isBefore(now));
+        boolean isInDate() {
+            try {
+                for (X509Certificate each : chain) {
+                    each.checkValidity();
+                }
+                return true;
+            } catch (CertificateException expired) {
+                return false;
+            }
         }
     }
 
@@ -35,9 +41,8 @@ final class CertifiedLinks {
     /** Closes those whose certificates have expired, or are of an authority that has been replaced. Blocks. */
     void review(TlsContexts present) {
         Map<List<X509Certificate>, Boolean> verdicts = new HashMap<>();
-        Instant now = Instant.now();
         open.forEach((channel, shown) -> {
-            if (shown.judgedBy == present && !shown.hasExpired(now)) {
+            if (shown.judgedBy == present && shown.isInDate()) {
                 return;
             }
             if (verdicts.computeIfAbsent(shown.chain, present::trusts)) {

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.model.Token;
+import braid.protocol.Use;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -165,6 +167,11 @@ public final class FrontendContext {
     public void onProducerLeft(int connection, BitSet intakes) {
         NodeContext node = shared.node.context();
         node.loop().execute(() -> ProducerRoster.announceDeparture(node, connection, intakes));
+    }
+
+    /** Counts what a token has read from a frontend's own cache. */
+    public void onRead(Token reader, long bytes) {
+        tenants().count(Use.Resource.READS, Use.Tenant.token(reader.name()), bytes, false);
     }
 
     public Tenants tenants() {
