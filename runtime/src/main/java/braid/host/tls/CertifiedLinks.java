@@ -1,8 +1,8 @@
 package braid.host.tls;
 
-import java.security.cert.CertificateException;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package braid.server;
 
-import braid.model.Token;
-import braid.protocol.Use;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -15,12 +13,14 @@ import braid.model.BraidException;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.ShardMap;
+import braid.model.Token;
 import braid.node.Node;
 import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
+import braid.protocol.Use;
 import braid.protocol.WriteProtocol.EarlierBatches;
 import braid.shard.loss.Confirmations;
 import braid.shard.move.InheritedSessions.ReadEarlierBatches;
