@@ -33,7 +33,21 @@ public final class Registers {
     private int version = Versions.FIRST;
 
     public Registers(List<Register> saved) {
-        saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
+        saved.forEach(register -> set(
+                staysInCheckpoint(register) ? register : withOwnValue(register.key, register.stamp, register.value)));
+    }
+
+    /** A replica holds its last checkpoint anyway, and a large state is not worth a second copy. */
+    static boolean staysInCheckpoint(Register register) {
+        return register.value != null
+                && register.value.length() > RegisterHeap.SMALL_STATE_BYTES
+                && RegisterRoom.Kind.of(register.key) == RegisterRoom.Kind.WRITER_STATES;
+    }
+
+    /** Takes the values that have not changed since from a new checkpoint, so that the last one can go. */
+    void moveInto(List<Register> checkpointed) {
+        checkpointed.forEach(
+                saved -> byKey.computeIfPresent(saved.key, (key, now) -> now.stamp == saved.stamp ? saved : now));
     }
 
     public @Nullable Register get(String key) {
@@ -101,6 +115,10 @@ public final class Registers {
         if (register.key.startsWith(LogVersion.PREFIX)) {
             version = LogVersion.highestIn(under(LogVersion.PREFIX));
         }
+    }
+
+    long weightOf(RegisterRoom.Kind kind) {
+        return room.weightOf(kind);
     }
 
     public int ofProducers() {
