@@ -27,6 +27,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
@@ -147,6 +148,8 @@ final class Requests {
                     .thenCompose(fresh -> skip(coordinators.of(shards.led(shard.id()), name), skip, permit));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
+        } else if (request instanceof SetGroupOwner set) {
+            return setOwner(coordinator, set, permit);
         } else if (request instanceof GetGroupTicket) {
             return ticket(coordinator, permit);
         } else if (request instanceof KeepKafkaGroup) {
@@ -323,6 +326,21 @@ final class Requests {
             coordinator.admitOnce(drop.ticket());
             return null;
         });
+    }
+
+    private CompletableFuture<GroupStatus> setOwner(
+            Coordinator coordinator, SetGroupOwner set, GroupAuthorizer permit) {
+        Edits.checkName("owner", set.owner());
+        return manage(
+                coordinator,
+                permit,
+                group -> Edits.inactive(group, set.group()).withOwner(set.owner()),
+                (before, after) -> {
+                    if (!after.equals(before)) {
+                        coordinator.admitOnce(set.ticket());
+                    }
+                    return after;
+                });
     }
 
     private interface Outcome {

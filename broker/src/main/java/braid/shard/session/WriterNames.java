@@ -26,6 +26,7 @@ import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.NamedWriterProtocol.WriterList;
+import braid.shard.RegisterRoom.Limit;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.Shards;
@@ -48,7 +49,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers clients' requests about named writers, on any node, by asking the shards. It keeps nothing. */
+/** Answers clients' requests about named writers, on any node, by asking the shards. */
 public final class WriterNames {
     /** Keeps names for their owners, also where no token is required. */
     public interface Reservations {
@@ -56,6 +57,8 @@ public final class WriterNames {
         @Nullable
         BraidException refusalOf(Hello client, String name);
     }
+
+    private static final Hello NOBODY = Hello.of(0, LinkProtocol.CLIENT, "");
 
     private final Catalog catalog;
     private final Leaders leaders;
@@ -84,7 +87,12 @@ public final class WriterNames {
         context.dispatcher().serve(DropWriter.class, (link, drop) -> ifAllowed(link, drop.name(), () -> drop(drop)));
         context.dispatcher().serve(ListWriters.class, (link, list) -> list());
 
-        shards.serve(ClaimName.class, (shard, claim) -> in(shard, claim.name()).claim(claim));
+        OpeningTurns turns = new OpeningTurns(context.loop());
+        shards.serve(ClaimName.class, (shard, claim) -> {
+            WriterMarks marks = in(shard, claim.name());
+            turns.requireTurn(claim.bid(), marks.unsettledBid(), claim.name());
+            return marks.claim(claim);
+        });
         shards.serve(
                 SettleName.class,
                 (shard, settle) -> in(shard, settle.claim().name()).settle(settle));
@@ -93,8 +101,9 @@ public final class WriterNames {
         shards.serve(ReadName.class, (shard, read) -> in(shard, read.name()).resume(read.epoch()));
         shards.serve(
                 StoreCheckpoint.class,
-                (shard, store) ->
-                        in(shard, store.request().name()).save(store.request()).thenApply(stamp -> new Done()));
+                (shard, store) -> in(shard, store.request().name())
+                        .save(store.request(), limitOf(store.request().name()))
+                        .thenApply(stamp -> new Done()));
         shards.serve(
                 ReleaseName.class,
                 (shard, release) -> in(shard, release.name())
@@ -122,9 +131,7 @@ public final class WriterNames {
                         name,
                         nonce,
                         false,
-                        open -> catalog.refresh()
-                                .thenCompose(fresh ->
-                                        ifAllowed(Hello.of(0, LinkProtocol.CLIENT, ""), name, () -> open(open))))
+                        open -> catalog.refresh().thenCompose(fresh -> ifAllowed(NOBODY, name, () -> open(open))))
                 .thenCompose(found -> drop(new DropWriter(name, found.epoch())));
     }
 
@@ -140,6 +147,11 @@ public final class WriterNames {
                     BraidException refusal = reservations.refusalOf(client, name);
                     return refusal == null ? work.get() : CompletableFuture.failedFuture(refusal);
                 });
+    }
+
+    /** No team can take the room that a reserved name needs. */
+    private Limit limitOf(String name) {
+        return reservations.refusalOf(NOBODY, name) == null ? Limit.QUOTA : Limit.RESERVE;
     }
 
     private WriterMarks in(Shard shard, String name) {
