@@ -23,6 +23,7 @@ import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
@@ -77,6 +78,7 @@ public final class GroupRouter {
         groups.passAndMeasure(SkipChange.class);
         groups.passAndMeasure(DeclareGroup.class);
         groups.passAndMeasure(DropGroup.class);
+        groups.passAndMeasure(SetGroupOwner.class);
         context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list));
     }
 

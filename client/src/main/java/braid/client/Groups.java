@@ -22,6 +22,7 @@ import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SetGroupOwner;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
@@ -184,6 +185,11 @@ public final class Groups {
                     group,
                     ticket -> new SeekGroup(group, feed, null, List.of(), List.of(), checkpoints, false, ticket));
         });
+    }
+
+    /** Gives a group without workers to the tokens of an owner. It takes an admin of the cluster. */
+    public CompletableFuture<GroupStatus> setOwner(String group, String owner) {
+        return change(group, ticket -> new SetGroupOwner(group, owner, ticket));
     }
 
     /** Forgets a group, and returns it as it was. */
