@@ -55,7 +55,7 @@ public final class Claims {
     private static final long EXACT_IN_JAVASCRIPT = 1L << 53;
 
     /** node-rdkafka gives no name of its own, so it cannot be told from kcat. */
-    private static final Set<String> MAY_ROUND = Set.of("confluent-kafka-javascript", "librdkafka");
+    private static final Set<String> MAY_BE_JAVASCRIPT = Set.of("confluent-kafka-javascript", "librdkafka");
 
     public final OwnStarts ownStarts = new OwnStarts();
 
@@ -69,6 +69,7 @@ public final class Claims {
     private final Map<TopicPartition, Long> origins = new HashMap<>();
 
     private final GapGate gate = new GapGate();
+    private final RepeatedRefusals refusals = new RepeatedRefusals();
 
     /** Outlives the connection, and holds nothing of it. */
     private final AtomicBoolean isOpen = new AtomicBoolean(true);
@@ -110,6 +111,9 @@ public final class Claims {
 
     /** Notes the offsets that a fetch carries, which vouch for the client's commits in an outage. Completes when it may be sent. */
     public CompletableFuture<FetchResponseData> onAnswered(Call<?> call, FetchResponseData reply) {
+        if (MAY_BE_JAVASCRIPT.contains(call.connection().software)) {
+            refusals.renewIn(reply);
+        }
         List<Delivery> reached = new ArrayList<>();
         List<ByteBuf> borrowed = new ArrayList<>();
         for (var topic : reply.responses()) {
@@ -227,7 +231,7 @@ public final class Claims {
 
     private static void requireExact(Call<?> call, Claim claim) {
         if (claim.numbering.offsetAfter(claim.end) >= EXACT_IN_JAVASCRIPT
-                && MAY_ROUND.contains(call.connection().software)) {
+                && MAY_BE_JAVASCRIPT.contains(call.connection().software)) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "JavaScript clients on librdkafka round offsets above 2^53, and would skip records. Give one a new feed over the same tables."
