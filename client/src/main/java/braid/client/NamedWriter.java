@@ -58,7 +58,7 @@ public final class NamedWriter implements AutoCloseable {
         writer.writeAs(spans, this::end);
     }
 
-    /** Returns a number that is higher each time the name is opened. */
+    /** Returns a number that is higher each time the name is opened, unless the clocks went back across a restore or a recovery. */
     public long epoch() {
         return found.epoch();
     }

@@ -3,6 +3,7 @@ package braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.client.Change;
 import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
 import braid.protocol.NamedWriterProtocol.Checkpoint;
@@ -101,6 +102,39 @@ final class SourceOwnershipTest extends SourceFixture {
         assertThat(status().progress().state()).isEqualTo(SourceState.NEEDS_REPAIR);
         shell.run("source", "repair", "shop").succeeded();
         awaitEqual("orders");
+    }
+
+    @Test
+    void ofTwoSourcesWithOneKeyTheLaterChangeStands() throws Exception {
+        start(ClusterPlan.of(1));
+        for (int part = 0; part < 2; part++) {
+            postgres.execute("create database part" + part + " owner app");
+            in(part, ORDERS);
+            addPart(part);
+            catchUp("p" + part);
+        }
+
+        in(1, "delete from orders");
+        catchUp("p1");
+
+        assertThat(changes("shop.public.orders")).hasSize(3);
+        assertThat(rowsAfter(changes("shop.public.orders"))).isEmpty();
+    }
+
+    @Test
+    void aSourceThatIsAddedAgainCopiesAndSendsNoChangeInBetween() throws Exception {
+        start(ClusterPlan.of(1));
+        sql(ORDERS);
+        add().succeeded();
+        awaitEqual("orders");
+        assertThat(shell.run("source", "drop", "shop").succeeded()).contains("does not send the single changes");
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        sql("insert into orders values (2); delete from orders where id = 2");
+
+        add().succeeded();
+
+        awaitEqual("orders");
+        assertThat(changes("shop.public.orders")).extracting(Change::keyText).containsOnly("{\"id\":1}");
     }
 
     private List<String> readers() throws Exception {

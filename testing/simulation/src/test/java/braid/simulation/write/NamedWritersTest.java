@@ -3,6 +3,7 @@ package braid.simulation.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import braid.simulation.ExpectedToFail;
 import braid.catalog.Catalog;
 import braid.client.Admin;
 import braid.client.Change;
@@ -85,6 +86,30 @@ class NamedWritersTest extends Story {
 
         assertThat(open().hasLostHistory()).isFalse();
         assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, 100));
+    }
+
+    @ExpectedToFail
+    void anEpochRisesAfterARestoreThoughTheClocksWentBack() {
+        start(3, 3, 20, 1);
+        List<SimDisk.Image> backup = backUp();
+        pass(30);
+        NamedWriter lost = open();
+        restore(backup, Duration.ofHours(-1));
+        NamedWriter next = open();
+        copy(next, 0, 10);
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> copy(lost, 10, 20));
+        assertThat(next.epoch()).as(ExpectedToFail.SYMPTOM).isGreaterThan(lost.epoch());
+    }
+
+    @ExpectedToFail
+    void aPositionThatTurnsUpLateIsSavedOrRefusedAfterARestart() {
+        start(3, 1, 20, 1);
+        copy(open(), 2, 3);
+
+        copy(open(), 1, 3);
+
+        assertThat(saved()).as(ExpectedToFail.SYMPTOM).contains(1);
     }
 
     @Test
