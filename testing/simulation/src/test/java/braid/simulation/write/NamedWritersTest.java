@@ -3,7 +3,6 @@ package braid.simulation.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import braid.simulation.ExpectedToFail;
 import braid.catalog.Catalog;
 import braid.client.Admin;
 import braid.client.Change;
@@ -21,6 +20,7 @@ import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.shard.ShardProtocol;
 import braid.shard.session.WriterNameProtocol;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimHttp;
