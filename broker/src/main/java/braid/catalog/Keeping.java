@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param compaction set if its Kafka topic is compacted, or was and still has compacted records
  * @param isHeld whether an operator has asked for the values of that topic too, so that no setting of the topic removes any
  * @param compactedThrough 0 unless the topic's compaction has ended. Then the stamp up to which its records may be compacted, or {@link #UNSETTLED}
+ * @param bytesEach the most that each partition of the topic keeps among the values, or 0
  */
 public record Keeping(
         int table,
@@ -34,7 +35,7 @@ public record Keeping(
         @Nullable CompactionRules compaction,
         @Since(9) boolean isHeld,
         @Since(9) long compactedThrough,
-        @Since(9) @Nullable KeyFacts keys) {
+        @Since(9) @Nullable KeyFacts keys, @Since(9) long bytesEach) {
     /** The shards have yet to say up to where they may have compacted. */
     public static final long UNSETTLED = Long.MAX_VALUE;
 
@@ -52,7 +53,7 @@ public record Keeping(
     }
 
     public static Keeping none(int table) {
-        return new Keeping(table, false, 0, 0, 0, null, false, Stamps.NONE, null);
+        return new Keeping(table, false, 0, 0, 0, null, false, Stamps.NONE, null, 0);
     }
 
     /** Returns whether the values are there for snapshots, and not only for a compacted topic. */
@@ -90,7 +91,16 @@ public record Keeping(
         return standsInFor(UNSETTLED);
     }
 
-    public KeyFacts keyFacts() {
+    /** Returns the limit on each partition's values that rewrites go by, or 0. */
+    public long bytesInForce() {
+        return isForSnapshots() ? 0 : bytesEach;
+    }
+
+    public Keeping limitedTo(long bytes) {
+        return new Keeping(table, latest, changed, discarded, accepted, compaction, isHeld, compactedThrough, keys, bytes);
+    }
+
+public KeyFacts keyFacts() {
         return Objects.requireNonNullElse(keys, KeyFacts.UNKNOWN);
     }
 
@@ -104,25 +114,25 @@ public record Keeping(
                 compaction,
                 isHeld,
                 compactedThrough,
-                facts.equals(KeyFacts.UNKNOWN) ? null : facts);
+                facts.equals(KeyFacts.UNKNOWN) ? null : facts, bytesEach);
     }
 
     /** Returns the record of a table that keeps its values, under some rules or with null only for snapshots. */
     public Keeping keptUnder(@Nullable CompactionRules rules, boolean forSnapshots, long ticket) {
         return new Keeping(
-                table, true, ticket, discarded, accepted, rules, forSnapshots && rules != null, Stamps.NONE, keys);
+                table, true, ticket, discarded, accepted, rules, forSnapshots && rules != null, Stamps.NONE, keys, bytesEach);
     }
 
     public Keeping endedAt(long stamp) {
-        return new Keeping(table, latest, changed, discarded, accepted, compaction, isHeld, stamp, keys);
+        return new Keeping(table, latest, changed, discarded, accepted, compaction, isHeld, stamp, keys, bytesEach);
     }
 
     public Keeping acceptedBy(long ticket) {
-        return new Keeping(table, latest, changed, discarded, ticket, compaction, isHeld, compactedThrough, keys);
+        return new Keeping(table, latest, changed, discarded, ticket, compaction, isHeld, compactedThrough, keys, bytesEach);
     }
 
     public Keeping discardedBy(long ticket) {
-        return new Keeping(table, false, ticket, ticket, 0, null, false, Stamps.NONE, null)
+        return new Keeping(table, false, ticket, ticket, 0, null, false, Stamps.NONE, null, 0)
                 .with(keyFacts().withKeyless());
     }
 

@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import braid.catalog.Catalog;
+import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
@@ -111,7 +113,25 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
             ValueAges ages,
             @Since(9) List<Position> forgotten) {}
 
-    @Tag(1512)
+    /**
+     * Has a successor serve the snapshots of an ended shard from its own files, except those after which it has inherited a change.
+     * {@code BUSY} if it has had one of its own.
+     */
+    @Since(9)
+    @Tag(2156)
+    public record AdoptSnapshots(int shard, int table, SnapshotPoints points) implements ToShard<Done> {}
+
+    /** Tells the catalog that a shard keeps a table's values, which nobody has given up since the named request. */
+    @Since(9)
+    @Tag(2157)
+    public record RecallKeeping(int table, long discarded) implements ToShard<Done> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
+@Tag(1512)
     public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
 
     /** Whether a successor needs no more of a table from the ended shards, whether it has trimmed any later change, and whether it has one left. */

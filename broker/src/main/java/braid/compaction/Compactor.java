@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.compaction.CompactionProtocol.RecallKeeping;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -205,14 +206,15 @@ final class Compactor {
         incomplete.remove(values);
         Gap gap = values.unacceptedGap(context.catalog());
         // A topic's own retention is no trouble, unless somebody wants its snapshots.
-        if (gap != null && (gap.isLoss() || !values.expire(context.catalog()))) {
+        if (gap != null && (gap.isLoss() || !(values.expire(context.catalog()) || Keeping.of(context.catalog(), values.table()).bytesInForce() > 0))) {
             incomplete.add(values);
         }
         if (values.areDiscarded(context.catalog())) {
             start(values, Lane.FLUSH, () -> values.shard().update(values.toRemoveAll()));
             return;
         }
-        RangeMove move = values.shard().span().endedFor();
+        recallIfForgotten(values);
+RangeMove move = values.shard().span().endedFor();
         if (values.areKept(context.catalog())
                 && !values.reach(values.shard().logs().history().latest().openStart())) {
             var unused = flush(values);
@@ -233,7 +235,20 @@ final class Compactor {
         }
     }
 
-    /** No file is an input of two merges, since the later one takes only what follows the other's. */
+    /** A recovery of the catalog can lose the request to keep the values. They would then stay for ever, and nobody could see them. */
+    private void recallIfForgotten(TableValues values) {
+        Catalog catalog = context.catalog();
+        TableValues.Listing listing = Keeping.of(catalog, values.table()).latest() ? null : values.listing();
+        if (listing != null && !listing.isReleased() && catalog.table(values.table()) != null && Keeping.hasAllFields(catalog)) {
+            Futures.whenDone(
+                    context.loop(),
+                    context.leaders().call(new RecallKeeping(values.table(), listing.discarded())),
+                    done -> {},
+                    refusal -> due.add(values));
+        }
+    }
+
+/** No file is an input of two merges, since the later one takes only what follows the other's. */
     private List<ValueFile> toMerge(TableValues values, Lane lane, List<ValueFile> files) {
         List<ValueFile> others = merging.get(new Job(values, lane == Lane.MERGE ? Lane.SECOND_MERGE : Lane.MERGE));
         if (others != null) {

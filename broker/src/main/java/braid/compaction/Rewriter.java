@@ -85,8 +85,8 @@ final class Rewriter {
     /** How far the log has been read for a flush, and what that takes in memory. */
     private record Progress(long through, long bytes) {}
 
-    /** What a rewrite has left. */
-    private record Made(Optional<ValueFile> file, Rewrite.GivenUp givenUp) {}
+    /** What a rewrite has left, and under which {@link Horizon#bytesEach}. */
+    private record Made(Optional<ValueFile> file, Rewrite.GivenUp givenUp, long bytesEach) {}
 
     private final NodeContext context;
     private final ValueFolder folder;
@@ -165,7 +165,8 @@ final class Rewriter {
         TableValues values = claim.values;
         List<Position> expired = made.givenUp.expired();
         Horizon now = values.horizon(context.catalog());
-        if (expired.stream().anyMatch(row -> row.stamp() > now.valuesThrough())
+        boolean isAsLimited = made.bytesEach > 0 && made.bytesEach == now.bytesEach();
+if ((!isAsLimited && expired.stream().anyMatch(row -> row.stamp() > now.valuesThrough()))
                 || made.givenUp.deletes().stream().anyMatch(row -> row.stamp() > now.tombstonesThrough())) {
             throw claim.lost();
         }
@@ -264,7 +265,7 @@ final class Rewriter {
                         })
                         .thenCompose(done -> worker.submit(() -> new Made(
                                 Optional.ofNullable(rewrite.finish()).map(file -> file.inVersion(version)),
-                                rewrite.givenUp()))));
+                                rewrite.givenUp(), target.horizon().bytesEach()))));
         return folder.track(claim.name, worker, made, result -> result.file.isPresent());
     }
 

@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import braid.model.Table;
+import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -58,6 +60,7 @@ final class SnapshotService {
     void start() {
         shards.serve(ReserveSnapshot.class, this::reserve);
         shards.serve(KeepSnapshot.class, this::keep);
+shards.serve(AdoptSnapshots.class, (shard, request) -> ValueHandover.adopt(new TableValues(shard, request.table()), request.points(), context.loop()).thenApply(logged -> new Done()));
         shards.serve(FlushValues.class, this::flush);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
@@ -227,10 +230,13 @@ final class SnapshotService {
         }
         TableValues values =
                 new TableValues(shard, PartitionIds.table(request.after().partition()));
-        if (!isReserved(values, point)) {
-            return refuseUnreserved(values, point);
+        RangeMove move = shard.span().endedFor();
+        Table table = context.catalog().table(values.table());
+        if (values.isReleased() && move != null && table != null) {
+            return ValueHandover.readOn(request, table, move, context.leaders())
+                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE) ? refuseUnreserved(values, point) : CompletableFuture.failedFuture(error));
         }
-        return reader.awaitFlush(values, point)
+        if (!isReserved(values, point)) { return refuseUnreserved(values, point); } return reader.awaitFlush(values, point)
                 .thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
     }
@@ -295,7 +301,7 @@ final class SnapshotService {
         }
         return reader.read(
                 values.shard(),
-                new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), request.prefixes()));
+                new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), request.prefixes(), false, Math.max(point, values.inheritedThrough())));
     }
 
     /**

@@ -339,16 +339,20 @@ public record TableValues(Shard shard, int table) {
         CompactionRules rules = compaction(catalog);
         Listing listing = listing();
         long lapsed = listing == null ? Stamps.NONE : listing.voidThrough;
+        boolean isInDoubt = catalog.get(Schema.DOUBT, "") != null;
         if (rules == null) {
-            return new Horizon(
-                    isPinned(catalog) ? trimmedThrough() : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false);
+            long trimmed = isInDoubt ? Stamps.NONE : trimmedThrough();
+            return new Horizon(isPinned(catalog) ? trimmed : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false, 0);
         }
-        Horizon byAge = (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
+        Horizon byAge = (isInDoubt ? ValueAges.NONE : ages()).horizon(rules);
         return new Horizon(
-                byAge.tombstonesThrough(), expire(catalog) ? Math.max(lapsed, byAge.valuesThrough()) : lapsed, true);
+                byAge.tombstonesThrough(),
+                expire(catalog) ? Math.max(lapsed, byAge.valuesThrough()) : lapsed,
+                true,
+                isInDoubt ? 0 : Keeping.of(catalog, table).bytesInForce());
     }
 
-    /** Returns the stamp at or below which the log has trimmed the table. */
+/** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
     }

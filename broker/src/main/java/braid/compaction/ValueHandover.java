@@ -1,5 +1,9 @@
 package braid.compaction;
 
+import braid.model.Lineage;
+import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.CompactionProtocol.ReadSnapshot;
+import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -36,7 +40,7 @@ import java.util.stream.Stream;
 /**
  * Passes latest values on when a {@link RangeMove} has ended a shard. A successor's first file of a table is a snapshot of its
  * partitions in the ended shards, as of their ends. Those keep their own files for the snapshots that began before the move, until
- * retention passes it. The move itself waits for none of this.
+ * retention passes it. If the table has not changed by then, the successors take those over too. The move itself waits for none of this.
  */
 final class ValueHandover {
     /** What is left to read of one table in one ended shard. */
@@ -125,21 +129,59 @@ final class ValueHandover {
                         .toList())
                 .thenCompose(states -> {
                     long last = values.shard().logs().lastStampOf(values.table());
-                    boolean isPastRetention = states.stream().anyMatch(ImportState::hasTrimmedSince)
-                            || hasEndedARetentionAgo(values)
-                            || (last > values.inheritedThrough()
-                                    && values.trimmedThrough() >= last
-                                    && values.points().from(last).equals(SnapshotPoints.NONE));
-                    return isPastRetention && states.stream().allMatch(ImportState::isDone)
-                            ? values.shard()
-                                    .update(values.toPassOn(
-                                            Keeping.of(catalog, values.table()).discarded()))
-                                    .thenApply(stamp -> true)
-                            : completedFuture(false);
+                    SnapshotPoints lasting = values.points().from(last);
+                    boolean isNeeded = states.stream().noneMatch(ImportState::hasTrimmedSince)
+                            && !(last > values.inheritedThrough() && values.trimmedThrough() >= last && lasting.equals(SnapshotPoints.NONE));
+                    if ((isNeeded && !hasEndedARetentionAgo(values)) || !states.stream().allMatch(ImportState::isDone)) {
+                        return completedFuture(false);
+                    }
+                    boolean passesOn = isNeeded && !lasting.equals(SnapshotPoints.NONE) && Keeping.hasAllFields(catalog);
+                    return Futures.all(move.successors().stream()
+                                    .filter(successor -> passesOn)
+                                    .map(successor -> leaders.call(new AdoptSnapshots(successor.shard(), values.table(), lasting)))
+                                    .toList())
+                            .thenCompose(adopted -> values.shard().update(values.toPassOn(Keeping.of(catalog, values.table()).discarded())))
+                            .thenApply(stamp -> true);
                 });
     }
 
-    /** An idle table has no trim that would show it. */
+    /** The inherited rows have the stamps at which their shards ended, so that stamp is kept too. */
+    static CompletableFuture<Long> adopt(TableValues values, SnapshotPoints points, Loop loop) {
+        return values.update(
+                () -> {
+                    long last = values.shard().logs().lastStampOf(values.table());
+                    long inherited = values.inheritedThrough();
+                    if (last > inherited || values.isReleased()) {
+                        throw new BraidException(ErrorCode.BUSY, "The table has changed since the move.");
+                    }
+                    SnapshotPoints all = values.points().with(inherited, inherited);
+                    for (SnapshotPoints.Span span : points.from(last).spans()) {
+                        all = all.with(span.from(), span.through());
+                    }
+                    return List.of(values.toSet(all));
+                },
+                loop);
+    }
+
+    /** Has the successors of a shard that has given up its files read on in a snapshot, each in its own partitions. */
+    static CompletableFuture<SnapshotRows> readOn(ReadSnapshot request, Table table, RangeMove move, Leaders leaders) {
+        Position after = request.after();
+        for (RangeMove.Successor next : move.successors()) {
+            long[] bounds = table.partitionsIn(next.from(), next.to()).bounds();
+            for (int i = 0; i < bounds.length; i += 2) {
+                if (bounds[i] <= after.partition() && after.partition() < bounds[i + 1]) {
+                    long end = Math.min(bounds[i + 1], request.endPartition());
+                    return leaders.call(new ReadSnapshot(next.shard(), Lineage.UNKNOWN_EPOCH, after, end, request.prefixes()))
+                            .thenApply(rows -> rows.reached() != null || end == request.endPartition()
+                                    ? rows
+                                    : new SnapshotRows(rows.pieces(), new Position(after.stamp(), end, 0)));
+                }
+            }
+        }
+        return Futures.refused(ErrorCode.CURSOR_UNSAFE, "No successor has the partition.");
+    }
+
+/** An idle table has no trim that would show it. */
     private boolean hasEndedARetentionAgo(TableValues values) {
         endedSince.keySet().removeIf(shard -> catalog.shardMap().range(shard) == null);
         long since = endedSince.computeIfAbsent(values.shard().id(), first -> loop.nowMicros());

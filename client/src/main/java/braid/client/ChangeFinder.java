@@ -1,5 +1,11 @@
 package braid.client;
 
+import braid.model.Run;
+import braid.model.Piece;
+import java.time.Instant;
+import braid.model.ChangeFormat;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import braid.model.Feed;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -61,7 +67,32 @@ final class ChangeFinder {
         });
     }
 
-    private void look() {
+    /** Gives the first record after a position among those that only a compacted topic's latest values have, or null. */
+    static CompletableFuture<@Nullable Change> compacted(BraidClient client, Feed topic, int partition, long position) {
+        return client.call(new ReadCompacted(topic.id(), partition, position)).thenCompose(page -> {
+            if (page.pieces().isEmpty()) {
+                return page.isLast() ? CompletableFuture.completedFuture(null) : compacted(client, topic, partition, page.reached());
+            }
+            Run row = Piece.runsOf(page.pieces()).get(0);
+            ChangeFormat bytes = new ChangeFormat();
+            bytes.read(row.changes().reader());
+            Position at = new Position(row.stamp(), row.partition(), row.firstSequence());
+            return CompletableFuture.completedFuture(new Change(
+                    topic.name(),
+                    partition,
+                    at.sequence(),
+                    at.stamp(),
+                    bytes.key(),
+                    bytes.value(),
+                    bytes.headers(),
+                    new Cursor(topic.identity(), partition, at, page.recoveries()).withFirstLayout(true),
+                    true,
+                    bytes.hasTimestamp() ? Instant.ofEpochMilli(bytes.timestamp()) : null,
+                    page.dates().timeOf(at.stamp())));
+        });
+    }
+
+private void look() {
         try {
             while (!found.isDone()) {
                 Batch batch = reader.poll();

@@ -1,5 +1,7 @@
 package braid.client;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -149,11 +151,36 @@ final class Skipper {
                                 client, feed.name(), start.withFirstLayout(true), position - near.changes());
                     })
                     .thenApply(change ->
-                            new Found(change, new SkippedOffset(options.offset, numbering.offsetAt(position))));
+                            new Found(change, new SkippedOffset(options.offset, numbering.offsetAt(position))))
+                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && feed.isPinned()
+                            ? findCompacted(feed, end, position)
+                            : CompletableFuture.failedFuture(error));
         });
     }
 
-    private CompletableFuture<Offset> find(Feed feed, Goal goal, long given) {
+    /** The group may stand before a gap. If the record is the next that it gets, that is as good as standing at it. */
+    private CompletableFuture<Found> findCompacted(Feed feed, Offset end, long position) {
+        Numbering numbering = Numbering.of(end);
+        long committed = status.streams().stream()
+                .filter(each -> each.feed().equals(feed.name()) && each.stream() == options.stream)
+                .mapToLong(each -> each.offset())
+                .filter(offset -> offset >= 0 && offset <= options.offset)
+                .findAny()
+                .orElse(options.offset);
+        Function<Long, CompletableFuture<@Nullable Change>> first = from -> ChangeFinder.compacted(client, feed, options.stream, from);
+        return first.apply(position).thenCompose(change -> {
+            require(
+                    change != null && change.sequence() == position + 1,
+                    "Stream %d has no record at offset %d. It has been compacted away.",
+                    options.stream,
+                    options.offset);
+            return first.apply(numbering.positionOf(committed)).thenApply(next -> new Found(
+                    requireNonNull(change),
+                    new SkippedOffset(options.offset, Objects.equals(next, change) ? committed : numbering.offsetAt(position))));
+        });
+    }
+
+private CompletableFuture<Offset> find(Feed feed, Goal goal, long given) {
         return client.call(new FindOffset(feed.id(), options.stream, goal, given));
     }
 

@@ -59,16 +59,23 @@ public record TopicPolicy(
 
     /** Returns for how long no record may be compacted. */
     public long uncompactedMillis() {
+        return compaction == null ? 0 : numberOf("min.compaction.lag.ms");
+    }
+
+    /** Returns the most that each partition may keep of compacted records, or 0 for no limit. */
+    public long valueBytes() {
+        return deletes() && retention.limitsSize() ? Math.max(0, numberOf("retention.bytes")) : 0;
+    }
+
+    private long numberOf(String setting) {
         try {
-            return compaction == null
-                    ? 0
-                    : Long.parseLong(valueOf("min.compaction.lag.ms").orElse("0"));
+            return Long.parseLong(valueOf(setting).orElse("0"));
         } catch (NumberFormatException notFromKafka) {
             return 0;
         }
     }
 
-    /** Returns whether compacted values would expire within a history of so long. */
+/** Returns whether compacted values would expire within a history of so long. */
     public boolean expiresValuesWithin(TableRetention history, long clusterMillis) {
         return compaction != null
                 && compaction.under(clusterMillis).valueMillis()

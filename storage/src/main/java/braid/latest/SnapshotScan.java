@@ -33,9 +33,14 @@ public final class SnapshotScan {
      *
      * @param prefixes if not empty, only keys that start with one of these are wanted
      * @param isOfLog whether the rows are wanted as a compacted log: with the deletes, and each with its own stamp
+     * @param asOf the position's stamp, or a later one before which the table has not changed
      */
     public record Query(
-            List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
+            List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog, long asOf) {
+        public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
+            this(files, after, endPartition, prefixes, isOfLog, after.stamp());
+        }
+
         public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {
             this(files, after, endPartition, prefixes, false);
         }
@@ -94,8 +99,7 @@ public final class SnapshotScan {
             }
             partition = row.partition;
             sequence = row.sequence;
-            if (point < rows.until()
-                    && row.stamp <= point
+            if (query.asOf < rows.until() && row.stamp <= query.asOf
                     && (query.isOfLog || !row.isDelete)
                     && hasPrefix(row, prefixes)) {
                 long stamp = query.isOfLog ? row.stamp : point;
@@ -121,7 +125,7 @@ public final class SnapshotScan {
             return new Found(pieces, null);
         }
         Position reached = new Position(point, partition, sequence);
-        pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog), rows);
+        pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog, query.asOf), rows);
         return new Found(pieces, reached);
     }
 

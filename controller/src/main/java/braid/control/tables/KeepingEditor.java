@@ -1,5 +1,7 @@
 package braid.control.tables;
 
+import braid.model.TopicPolicy;
+import braid.compaction.CompactionProtocol.RecallKeeping;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.KeyFacts;
@@ -55,7 +57,13 @@ final class KeepingEditor {
                 request -> request.latest() && request.complete() && Keeping.hasAllFields(catalog)
                         ? accept(request)
                         : order(request, before -> set(before, request)));
-        editor.serve(
+        editor.serve(RecallKeeping.class, request -> editor.edit(draft -> {
+            Keeping before = Keeping.of(catalog, request.table());
+            if (catalog.table(request.table()) != null && !before.latest() && before.discarded() <= request.discarded()) {
+                put(draft, before, before.keptUnder(null, true, before.changed() + 1));
+            }
+        }));
+editor.serve(
                 AllowKeyless.class,
                 request -> editor.edit(draft -> {
                     Keeping before = Keeping.of(catalog, request.table());
@@ -71,20 +79,24 @@ final class KeepingEditor {
             draft.put(
                     Keeping.KIND,
                     table,
-                    Keeping.hasAllFields(catalog) ? kept.with(KeyFacts.ofNewTable(catalog)) : kept);
+                    Keeping.hasAllFields(catalog) ? kept.with(KeyFacts.ofNewTable(catalog)).limitedTo(request.policy().valueBytes()) : kept);
         }
     }
 
     /** Makes a table's topic a compacted one, or with null ends that. {@link CompactionEndings} sees to the rest. */
-    static void compact(Draft draft, Keeping before, @Nullable CompactionRules rules, long ticket) {
+    static void compact(Draft draft, Catalog catalog, int table, TopicPolicy policy, long ticket) {
+        Keeping before = Keeping.of(catalog, table);
+        CompactionRules rules = policy.compaction();
+        Keeping after = before;
         if (!Objects.equals(rules, before.policy())) {
-            Keeping after =
-                    before.keptUnder(rules == null ? before.compaction() : rules, before.isForSnapshots(), ticket);
-            put(draft, before, rules == null ? after.endedAt(Keeping.UNSETTLED) : after);
+            after = rules == null
+                    ? before.keptUnder(before.compaction(), before.isForSnapshots(), ticket).endedAt(Keeping.UNSETTLED)
+                    : before.keptUnder(rules, before.isForSnapshots(), ticket);
         }
+        put(draft, before, after.compaction() != null && Keeping.hasAllFields(catalog) ? after.limitedTo(policy.valueBytes()) : after);
     }
 
-    /** Notes among how many partitions a pinned table's keys are placed from now on, or that they have {@linkplain KeyFacts#MOVED moved}. */
+/** Notes among how many partitions a pinned table's keys are placed from now on, or that they have {@linkplain KeyFacts#MOVED moved}. */
     static void notePlacing(Draft draft, Catalog catalog, int table, int partitions) {
         Keeping before = Keeping.of(catalog, table);
         if (Keeping.hasAllFields(catalog) || (partitions == KeyFacts.MOVED && before.latest())) {

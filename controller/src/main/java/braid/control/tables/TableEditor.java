@@ -183,7 +183,7 @@ final class TableEditor {
         removeRecord(draft, RetentionRules.OF_TABLE, table);
         removeRecord(draft, GivenSettings.KIND, table);
         setPolicy(draft, table, policy);
-        KeepingEditor.compact(draft, Keeping.of(catalog, table.id()), policy.compaction(), ticket);
+        KeepingEditor.compact(draft, catalog, table.id(), policy, ticket);
     }
 
     private CompletableFuture<TableDrop> previewDrop(Feed table) {

@@ -65,6 +65,19 @@ final class TopicSettingChangesTest extends TopicStory {
     }
 
     @Test
+    void retentionBytesLimitsTheCompactedRecordsTooIfThePolicyDeletes() {
+        startCluster();
+        create("cleanup.policy=compact,delete", "retention.ms=-1", "retention.bytes=20000");
+        for (int i = 0; i < 300; i++) {
+            write(i + "=" + world.noise(1_000));
+        }
+        pass(PAST_HISTORY);
+
+        assertThat(readFromTheBeginning().offsets()).hasSizeBetween(20, 60).endsWith(298L, 299L);
+        assertThat(readFrom(0)).isEqualTo(REFUSED);
+    }
+
+@Test
     void recordsThatTheClustersLimitTakesWithinTheLagAreNotSkippedInSilence() {
         startCluster(new Policy(Duration.ofDays(1), 100_000, Policy.DEFAULT.replaceAfter()));
         create("cleanup.policy=compact", "min.compaction.lag.ms=3600000");

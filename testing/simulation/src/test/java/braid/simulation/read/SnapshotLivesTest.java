@@ -1,5 +1,13 @@
 package braid.simulation.read;
 
+import java.util.function.Function;
+import braid.wire.Bytes;
+import braid.simulation.RangeMoves;
+import braid.simulation.ForcedRecovery;
+import braid.model.Table;
+import braid.model.ErrorCode;
+import braid.catalog.RangeMove.Successor;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -192,7 +200,60 @@ final class SnapshotLivesTest extends Story {
         assertThat(read(snapshotOf("orders"))).extracting(Change::keyText).containsExactly("kept");
     }
 
-    private void startWithStock() {
+    @Test
+    void aSnapshotOfAQuietTableOutlivesMovesUntilALaterChangeIsTrimmed() {
+        start(new Plan(3, 1, BRIEFLY, SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(100, i -> "key" + i);
+        List<Change> rows = read(snapshotOf("orders"));
+        Function<Change, String> text = row -> row.cursor().position() + row.keyText() + row.valueText();
+    String[] others = rows.stream().skip(1).map(text).toArray(String[]::new);
+    Supplier<List<Change>> rest = () -> read(ReadOptions.feed("orders").from(Start.after(rows.get(0).cursor())).untilNow());
+        long slots = Table.SLOTS_PER_SHARD;
+        List<Integer> nodes = List.of(0, 1, 2);
+
+        move(List.of(0), new Successor(0, slots / 3, nodes), new Successor(slots / 3, slots, nodes));
+        pass(5 * RETENTION_SECONDS);
+        assertThat(rest.get()).map(text).containsExactly(others);
+        move(List.of(1, 2), new Successor(0, slots, nodes));
+        pass(1_600);
+        assertThat(node(0).node().context().catalog().shardMap().ranges()).hasSize(1);
+        assertThat(rest.get()).map(text).containsExactly(others);
+
+        save(300, i -> "key" + i % 100);
+        pass(3);
+        assertThat(rest.get()).map(text).startsWith(others);
+        pass(3 * RETENTION_SECONDS);
+        assertRefused(ErrorCode.CURSOR_EXPIRED, rest::get);
+    }
+
+    @Test
+    void aCatalogThatHasLostTheRequestLearnsAgainThatValuesAreKept() {
+        start(new Plan(6, 1, BRIEFLY, SMALL), 16, 1);
+        SimNode survivor = followerOf(Catalog.SHARD);
+        List<SimNode> lost = cluster.replicasOf(Catalog.SHARD).stream().filter(node -> node != survivor).toList();
+        survivor.host.kill();
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save("ada");
+        assertThat(read(snapshotOf("orders"))).hasSize(1);
+        cluster.nodes.forEach(node -> node.host.kill());
+        lost.forEach(node -> node.host.disk().wipe());
+        survivor.restart();
+        pass(4);
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), Catalog.SHARD));
+
+        restartTheDead();
+        pass(5);
+
+        assertThat(read(snapshotOf("orders"))).hasSize(1);
+    }
+
+    private void move(List<Integer> ending, Successor... successors) {
+        RangeMoves.start(cluster, ending, List.of(successors));
+        await(() -> RangeMoves.areDone(cluster));
+    }
+
+private void startWithStock() {
         start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
         world.await(cluster.operator.admin().keepingLatest().createTable("stock", 16, "", 2));
         for (int i = 0; i < 50; i++) {
