@@ -270,7 +270,7 @@ RangeMove move = values.shard().span().endedFor();
         return run(
                 values,
                 Lane.FLUSH,
-                () -> full == null
+                () -> full == null || shards.diskSpace().borrowReserve()
                         ? inTurn(values, Lane.FLUSH, () -> rewriter.flush(values))
                         : CompletableFuture.failedFuture(full));
     }
