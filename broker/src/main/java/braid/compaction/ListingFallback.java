@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -112,7 +113,7 @@ final class ListingFallback {
                 .map(NotedListing::listing)
                 .filter(earlier -> earlier.discarded() == lost.discarded())
                 .max(Comparator.comparingLong(Listing::through))
-                .or(() -> trimmed <= values.inheritedThrough()
+                .or(() -> trimmed == Stamps.NONE || (trimmed <= values.inheritedThrough() && hasPredecessors(values))
                         ? Optional.empty()
                         : Optional.of(new Listing(
                                 lost.files().stream()
@@ -129,7 +130,12 @@ final class ListingFallback {
                                 lost.voidThrough())));
     }
 
-    private List<ValueFile> here(Listing listing) {
+    /** Once they are retired, beginning anew would pass for a table that had not kept its values yet. */
+    private boolean hasPredecessors(TableValues values) {
+        return !context.catalog().shardMap().before(values.shard().id()).isEmpty();
+    }
+
+private List<ValueFile> here(Listing listing) {
         return listing.files().stream().filter(file -> folder.has(file.name())).toList();
     }
 }

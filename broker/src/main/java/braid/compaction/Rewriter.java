@@ -171,7 +171,8 @@ if ((!isAsLimited && expired.stream().anyMatch(row -> row.stamp() > now.valuesTh
             throw claim.lost();
         }
         CompactionRules rules = values.compaction(context.catalog());
-        long keptMillis = rules == null ? 0 : Math.min(rules.tombstoneMillis(), Stamps.toMillis(claim.name.claim()));
+        // Every tombstone stays for a grace too. The rest of that is left for a consumer to commit what it read just before the trim.
+long keptMillis = rules == null ? 0 : Math.min(rules.tombstoneMillis() + ValueAges.GRACE_MILLIS / 3, Stamps.toMillis(claim.name.claim()));
         long trimmedBy = claim.name.claim() - Stamps.ofMillis(keptMillis);
         boolean isPinned = values.isPinned(context.catalog());
         Listing noted = listing.withExpired(isPinned ? expired : List.of())

@@ -17,7 +17,7 @@ public record ValueAges(Marks sinceFlush, Marks sinceTrim) {
     static final ValueAges NONE = new ValueAges(new Marks(List.of()), new Marks(List.of()));
 
     /** A head start for a consumer that has just been told where to begin, and more than a node's cache keeps a batch. */
-    private static final long GRACE_MILLIS = 15_000;
+    static final long GRACE_MILLIS = 15_000;
 
     /** A step that is late counts for at most so much more. */
     static final long LATENESS_MILLIS = 2_000;

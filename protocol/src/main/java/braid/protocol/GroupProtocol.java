@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Cursor;
@@ -747,8 +748,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param isStart whether the coordinator stored it as the place where a member began, and nobody committed it
      * @param earlierEnd the partition's end when the offset was committed, if it lay beyond that
      * @param undoesSkips whether it is known to be no repeated commit of a consumer that is stuck at a skipped record
-     */
-    public record KafkaOffset(
+ * @param reachedAt in a pinned table that keeps its latest values, the millisecond at which it was first committed; or 0
+ */
+ public record KafkaOffset(
             String feed,
             int stream,
             long offset,
@@ -757,7 +759,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             long uncheckedAt,
             boolean isStart,
             @Nullable Long earlierEnd,
-            boolean undoesSkips) {
+            boolean undoesSkips, @Since(9) long reachedAt) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
@@ -772,7 +774,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                 long identity,
                 long uncheckedAt,
                 boolean isStart) {
-            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null, false);
+            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null, false, 0);
         }
 
         public static KafkaOffset start(String feed, int stream, long offset, long identity) {
@@ -785,24 +787,28 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset beyond(long end) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips, reachedAt);
         }
 
         public KafkaOffset inFeed(long other) {
             return new KafkaOffset(
-                    feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips);
+                    feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips, reachedAt);
         }
 
         public KafkaOffset undoingSkips() {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true, reachedAt);
         }
 
-        public boolean isProgress() {
+        public KafkaOffset withReachedAt(long millis) {
+            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, undoesSkips, millis);
+        }
+
+public boolean isProgress() {
             return offset > 0 && !isStart;
         }
 
         public KafkaOffset withUncheckedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips, reachedAt);
         }
     }
 }

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.model.Stamps;
+import braid.model.CompactionRules;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -59,6 +61,7 @@ public final class FrontendContext {
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
+private volatile boolean datesCommits;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -217,7 +220,19 @@ public final class FrontendContext {
         return keepingOf(table).keyFacts().allKeyedIn() != 0;
     }
 
-    private Keeping keepingOf(Feed feed) {
+    /** Returns the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
+    public long timeOfCommitIn(Feed feed) {
+        return datesCommits && feed.isPinned() && keepingOf(feed).latest() ? loop().wallMicros() / 1000 : 0;
+    }
+
+    /** Returns whether a compacted topic may have given up a tombstone that was in its history at some millisecond. */
+    public boolean mayHaveForgottenSince(Feed feed, long millis) {
+        Keeping keeping = keepingOf(feed);
+        CompactionRules rules = keeping.compaction();
+        return rules != null && (loop().wallMicros() / 1000 - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
+    }
+
+private Keeping keepingOf(Feed feed) {
         Keeping known = kept.get(feed.id());
         return known == null ? Keeping.none(feed.id()) : known;
     }
@@ -322,7 +337,8 @@ public final class FrontendContext {
         kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
-            hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
+            datesCommits = Keeping.hasAllFields(catalog);
+hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();

@@ -1,5 +1,6 @@
 package braid.kafka.group;
 
+import java.util.function.BiFunction;
 import static braid.kafka.group.StartOffsets.NO_OFFSET;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -36,7 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells consumers and tools a group's offsets, and where it has none, its {@link StartOffsets}. */
 final class OffsetFetches {
-    private OffsetFetches() {}
+    /** Gives the offset at which a consumer is to start, or refuses it. */
+    private interface Check extends BiFunction<Feed, OffsetFetchResponsePartition, CompletableFuture<Long>> {}
+
+private OffsetFetches() {}
 
     /** Reads the record itself, since a frontend's memory may be out of date without its knowing. */
     static CompletableFuture<OffsetFetchResponseData> fetch(Call<OffsetFetchRequestData> call) {
@@ -89,12 +93,14 @@ final class OffsetFetches {
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
         // A tool that only looks at the group, or is about to move it, must get the offsets that a member is refused.
-        boolean isGuarded = !record.members().isEmpty()
-                && last.seats().stream()
-                        .map(Generation.Seat::profile)
-                        .anyMatch(member -> member.isGuarded()
-                                && member.clientId().equals(call.head().clientId()));
-        asked.forEach((topic, partitions) -> topics.add(answer(
+        List<Member.Profile> namesakes = last.seats().stream()
+                .map(Generation.Seat::profile)
+                .filter(member -> !record.members().isEmpty() && member.clientId().equals(call.head().clientId()))
+                .toList();
+        boolean isGuarded = namesakes.stream().anyMatch(Member.Profile::isGuarded);
+        boolean isConsumer = call.request().topics() != null
+                && (!namesakes.isEmpty() || last.outsiders().contains(StoppedReaders.consumerOf(call)));
+asked.forEach((topic, partitions) -> topics.add(answer(
                         call,
                         topic,
                         partitions,
@@ -104,7 +110,10 @@ final class OffsetFetches {
                         ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
                         record,
                         isGuarded)
-                .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
+                .thenCompose(found -> isGuarded
+                        ? refuseIfGone(call, found, (feed, start) -> SkipGuard.checkStart(call.caller(), feed, start.partitionIndex(), start.committedOffset()))
+                        : completedFuture(found))
+                .thenCompose(found -> isConsumer ? refuseIfPastTombstones(call, found, stored.getOrDefault(topic, Map.of())) : completedFuture(found))));
         return Futures.all(topics)
                 .thenCombine(
                         noteOutsider(call, record, last), (all, noted) -> new OffsetFetchResponseData().setTopics(all));
@@ -130,17 +139,30 @@ final class OffsetFetches {
         return noted.exceptionally(refused -> null);
     }
 
+    private static CompletableFuture<OffsetFetchResponseTopic> refuseIfPastTombstones(
+            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic, Map<Integer, KafkaOffset> stored) {
+        if (stored.values().stream().allMatch(offset -> offset.reachedAt() == 0)) {
+            return completedFuture(topic);
+        }
+        return refuseIfGone(call, topic, (feed, start) -> {
+            KafkaOffset own = stored.get(start.partitionIndex());
+            return own == null
+                    ? completedFuture(start.committedOffset())
+                    : SkipGuard.checkTombstones(call, feed, own).thenApply(kept -> start.committedOffset());
+        });
+    }
+
     private static CompletableFuture<OffsetFetchResponseTopic> refuseIfGone(
-            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic) {
+            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic, Check check) {
         return Futures.all(topic.partitions().stream()
-                        .map(start -> refuseIfGone(call, topic.name(), start))
+                        .map(start -> refuseIfGone(call, topic.name(), start, check))
                         .toList())
                 .thenApply(topic::setPartitions);
     }
 
     private static CompletableFuture<OffsetFetchResponsePartition> refuseIfGone(
-            Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start) {
-        if (start.errorCode() != Errors.NONE.code()) {
+            Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start, Check check) {
+if (start.errorCode() != Errors.NONE.code()) {
             return completedFuture(start);
         }
         int partition = start.partitionIndex();
@@ -148,7 +170,7 @@ final class OffsetFetches {
                 call.caller()
                         .topic(topic)
                         .thenCompose(
-                                feed -> SkipGuard.checkStart(call.caller(), feed, partition, start.committedOffset()))
+                                feed -> check.apply(feed, start))
                         .thenApply(start::setCommittedOffset),
                 why -> {
                     if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {

@@ -77,7 +77,30 @@ public final class SkipGuard {
                 () -> completedFuture(offset));
     }
 
-    /** Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known. */
+    /**
+     * Refuses an offset of a compacted topic, for any client, if a tombstone after it has gone while the group stood there. A fetch cannot
+     * be refused, since that of a new consumer looks the same.
+     */
+    static CompletableFuture<Long> checkTombstones(Call<?> call, Feed feed, KafkaOffset stored) {
+        long offset = stored.offset();
+        if (offset <= 0 || stored.identity() != feed.identity() || stored.reachedAt() == 0 || !call.context().mayHaveForgottenSince(feed, stored.reachedAt())) {
+            return completedFuture(offset);
+        }
+        Caller caller = call.caller();
+        return caller.outages
+                .either(feed, stored.stream(), () -> caller.offset(feed, stored.stream(), Goal.PAST_FORGOTTEN, stored.reachedAt()), Outages::refusal)
+                .thenApply(past -> {
+                    if (past.changes() > 0 && offset <= Numbering.of(past).offsetAfter(past.changes() - 1)) {
+                        throw new BraidException(
+                                ErrorCode.CURSOR_EXPIRED,
+                                "A tombstone after offset %d has been removed since the group got there, so its copy may have a deleted key. Empty the copy, and read from the beginning."
+                                        .formatted(offset));
+                    }
+                    return offset;
+                });
+    }
+
+/** Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known. */
     static CompletableFuture<Boolean> isAnyGone(
             Call<?> call, String group, JoinPoint joined, List<KafkaOffset> offsets, Goal goal) {
         return Futures.all(offsets.stream()

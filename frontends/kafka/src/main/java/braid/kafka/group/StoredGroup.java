@@ -129,13 +129,13 @@ public final class StoredGroup {
     }
 
     CompletableFuture<Void> keep(List<KafkaOffset> given) {
-        given.forEach(this::put);
-        return write();
+        given.forEach(offset -> put(asFirstReached(offset)));
+return write();
     }
 
     /** Returns whether the last write stored an offset as a later one, since it stands before a record that the group skips. */
     boolean wasMovedPastASkip(KafkaOffset asked) {
-        return movedBySkips.contains(asked);
+        return movedBySkips.contains(asked.withReachedAt(0));
     }
 
     /** Stores where the consumer on a connection has chosen its own start. */
@@ -300,7 +300,15 @@ public final class StoredGroup {
         return Generation.decode(state).with(beginnings).encode();
     }
 
-    private void put(KafkaOffset offset) {
+    /** A consumer that is stuck commits its offset again and again. */
+    private KafkaOffset asFirstReached(KafkaOffset offset) {
+        return offsetIn(Commits.partitionOf(offset))
+                .filter(last -> last.reachedAt() != 0 && last.offset() == offset.offset() && last.identity() == offset.identity())
+                .map(last -> offset.withReachedAt(last.reachedAt()))
+                .orElse(offset);
+    }
+
+private void put(KafkaOffset offset) {
         offsets.put(new TopicPartition(offset.feed(), offset.stream()), offset);
     }
 
@@ -378,8 +386,8 @@ public final class StoredGroup {
         return storer().call(new WriteKafkaGroup(name, record, ticket)).thenApply(stored -> {
             movedBySkips = new HashSet<>();
             if (!stored.offsets().equals(record.offsets())) {
-                movedBySkips.addAll(record.offsets());
-                stored.offsets().forEach(movedBySkips::remove);
+                record.offsets().forEach(sent -> movedBySkips.add(sent.withReachedAt(0)));
+stored.offsets().forEach(kept -> movedBySkips.remove(kept.withReachedAt(0)));
             }
             return stored;
         });

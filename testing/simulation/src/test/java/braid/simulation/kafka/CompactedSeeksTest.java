@@ -1,5 +1,6 @@
 package braid.simulation.kafka;
 
+import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
@@ -58,5 +59,17 @@ final class CompactedSeeksTest extends TopicStory {
         assertThat(FetchResponse.recordsSize(fetch(1))).isZero();
 
         assertThat(world.nowMicros() - asked).isGreaterThanOrEqualTo(500_000);
+    }
+
+@ExpectedToFail
+    void aSearchByTimeIsToldOfARemovedRecordWhoseTimestampWasAhead() {
+        startCluster();
+        create();
+        long due = nowMillis() + 600_000;
+        writeAt(due, "a=1");
+        pass(PAST_HISTORY);
+        writeAt(due + 1, "b=1");
+
+        assertThat(seek(due).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
     }
 }

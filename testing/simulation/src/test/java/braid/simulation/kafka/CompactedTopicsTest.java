@@ -1,5 +1,10 @@
 package braid.simulation.kafka;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import braid.model.ErrorCode;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,7 +142,27 @@ final class CompactedTopicsTest extends Story {
         assertThat(topic.readAll(0).offsets).containsExactly(1L, 2L, later);
     }
 
-    /** The random runs are mostly over before a tombstone or a value expires. */
+    @Test
+    void aShardThatLosesInheritedRecordsAfterTheirGiverIsRetiredSaysSo() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(HISTORY_SECONDS)), SMALL), 4, 1);
+        topic = new CompactedTopic(cluster, 1, TableRetention.DEFAULT, new CompactionRules(FOR_EVER, FOR_EVER));
+        write("a=1");
+        moveThePartition();
+        pass(900);
+        for (SimNode node : cluster.nodes) {
+            node.host.kill();
+            node.host.disk().list("latest.").forEach(node.host.disk()::delete);
+            assertThatCode(node.host.disk()::syncFolder).doesNotThrowAnyException();
+        }
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        pass(5);
+
+        long first = world.await(cluster.operator.call(new FindOffset(topic.feed.id(), 0, Goal.EARLIEST, 0))).changes();
+        assertRefused(ErrorCode.CONFLICT, () -> world.await(cluster.operator.call(new ReadCompacted(topic.feed.id(), 0, first))));
+    }
+
+/** The random runs are mostly over before a tombstone or a value expires. */
     @ParameterizedTest
     @MethodSource("seeds")
     void consumersEndRightThroughALongStormWithMoves(long seed) {

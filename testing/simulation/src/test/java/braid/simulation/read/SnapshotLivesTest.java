@@ -1,5 +1,8 @@
 package braid.simulation.read;
 
+import java.util.Optional;
+import braid.client.Reader;
+import braid.simulation.ExpectedToFail;
 import java.util.function.Function;
 import braid.wire.Bytes;
 import braid.simulation.RangeMoves;
@@ -251,6 +254,25 @@ final class SnapshotLivesTest extends Story {
     private void move(List<Integer> ending, Successor... successors) {
         RangeMoves.start(cluster, ending, List.of(successors));
         await(() -> RangeMoves.areDone(cluster));
+    }
+
+@ExpectedToFail
+    void aNewSnapshotNeedsNoOtherShardThoughTheTableMayHaveRecordsWithoutKeys() {
+        start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(50, i -> "key" + i);
+        loseTheSecondShard();
+
+        List<Change> rows = new ArrayList<>();
+        try (Reader reader = world.await(cluster.operator.openReader(snapshotOf("changes").streams(0)))) {
+            for (int second = 0; second < 10; second++) {
+                pass(1);
+                Optional.ofNullable(reader.poll()).ifPresent(batch -> rows.addAll(batch.changes()));
+            }
+        }
+        restartTheDead();
+
+        assertThat(rows).as(ExpectedToFail.SYMPTOM).isNotEmpty();
     }
 
 private void startWithStock() {

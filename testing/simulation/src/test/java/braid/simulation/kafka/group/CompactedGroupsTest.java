@@ -1,5 +1,14 @@
 package braid.simulation.kafka.group;
 
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import braid.client.Start;
+import braid.simulation.ExpectedToFail;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import braid.simulation.SimNode;
@@ -42,7 +51,76 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         assertThat(starts(PRICES)).containsExactly(3L, 0L);
     }
 
-    private void startWith(@Nullable CompactionRules rules) {
+    @Test
+    void aGroupThatHasMissedATombstoneIsToldUntilItIsMoved() {
+        startWith(new CompactionRules(10_000, FOR_EVER));
+        join(PRICES);
+        write("a=1");
+        commit(PRICES, "", 1, 0);
+        write("a", "b=1");
+        pass(PAST_HISTORY);
+        assertThat(starts(PRICES)).containsExactly(1L, 0L);
+
+        pass(40);
+        commit(PRICES, "", 1, 0);
+        assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
+
+        call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
+        assertThat(starts(PRICES)).containsExactly(1L, 0L);
+        world.await(cluster.operator.groups().seek(group, Start.earliest()));
+        member = "";
+        await(() -> !tryCommit(PRICES, "", 0).contains(Errors.NOT_COORDINATOR));
+        join(PRICES);
+        assertThat(starts(PRICES)).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void aGroupThatBeganAfterATombstoneHadGoneResumesBeforeIt() {
+        startWith(new CompactionRules(0, FOR_EVER));
+        write("a=1", "b=1", "b", "c=1");
+        pass(60);
+        join(PRICES);
+
+        commit(PRICES, "", 1, 0);
+        pass(60);
+
+        assertThat(starts(PRICES)).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void aGroupIsToldOfADeleteThatWentBeforeItsTopicWasCompacted() {
+        startWith(null);
+        world.await(cluster.operator.admin().keepLatest(PRICES));
+        join(PRICES);
+        write("a=1");
+        commit(PRICES, "", 1, 0);
+        write("a", "b=1");
+        pass(PAST_HISTORY);
+
+        world.await(cluster.operator.admin().changeTopic(
+                topic, new TopicPolicy(HISTORY, null, List.of()), new TopicPolicy(HISTORY, new CompactionRules(86_400_000, FOR_EVER), List.of())));
+        pass(1);
+
+        assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
+    }
+
+    @ExpectedToFail
+    void aConsumerWithoutAGroupIsToldOfATombstoneThatItHasMissed() {
+        startWith(new CompactionRules(0, FOR_EVER));
+        write("a=1", "a", "b=1");
+        pass(60);
+
+        var asked = new FetchTopic().setTopic(PRICES).setPartitions(List.of(new FetchPartition().setFetchOffset(1).setPartitionMaxBytes(1 << 20)));
+        var answer = call(new FetchRequestData().setMinBytes(1).setMaxWaitMs(2_000).setTopics(List.of(asked)), 12, FetchResponseData.class);
+
+        assertThat(answer.responses().get(0).partitions().get(0).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
+    }
+
+    private List<Errors> errors() {
+        return fetch(PRICES).topics().get(0).partitions().stream().map(each -> Errors.forCode(each.errorCode())).toList();
+    }
+
+private void startWith(@Nullable CompactionRules rules) {
         start(3, SHARDS, 4, 1);
         topic = world.await(cluster.operator
                 .admin()
