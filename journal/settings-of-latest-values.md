@@ -26,4 +26,4 @@ So these snapshots are refused, but for single partitions, and for tables that w
 ## What snapshots keep
 
 The manual said that the values take twice their size, and also that a row's cursor resumes for a retention. With 22 snapshots of a table whose keys all change, that takes 22 values of each key.
-Most of those are in the history too, but by stamp: a page of a snapshot would have to sort up to a retention of log. Letting the points of finished readers go would break the promise of cursors, which a team may have stored. So the bound changed, to the values that the snapshots had.
+Most of those are in the history too, but by stamp: a page of a snapshot would have to sort up to a retention of log. Letting the points of finished readers go would break the promise of cursors, which a team may have stored. To shed those rows and rebuild them on demand, each trim would first have to compact the history that it takes once more for every live point. That was not built, so the manual states the real bound, and the rest is a known issue.

@@ -89,7 +89,20 @@ final class SnapshotLivesTest extends Story {
         }
     }
 
-    @Test
+    @ExpectedToFail
+    void finishedSnapshotsLeaveTheValuesWithinTwiceTheirSize() {
+        start(3, 1, 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        for (int i = 0; i < 10; i++) {
+            save(10, key -> "key" + key);
+            read(snapshotOf("orders"));
+        }
+        pass(60);
+
+        assertThat(rowsOn(node(0))).as(ExpectedToFail.SYMPTOM).isLessThanOrEqualTo(20);
+    }
+
+@Test
     void aGroupThatBeganAtASnapshotOutlivesTheValuesAndAResize() {
         start(3, 2, 16, 2);
         world.await(cluster.operator.admin().keepLatest("orders"));
