@@ -35,7 +35,8 @@ public record Keeping(
         @Nullable CompactionRules compaction,
         @Since(9) boolean isHeld,
         @Since(9) long compactedThrough,
-        @Since(9) @Nullable KeyFacts keys, @Since(9) long bytesEach) {
+        @Since(9) @Nullable KeyFacts keys,
+        @Since(9) long bytesEach) {
     /** The shards have yet to say up to where they may have compacted. */
     public static final long UNSETTLED = Long.MAX_VALUE;
 
@@ -97,10 +98,11 @@ public record Keeping(
     }
 
     public Keeping limitedTo(long bytes) {
-        return new Keeping(table, latest, changed, discarded, accepted, compaction, isHeld, compactedThrough, keys, bytes);
+        return new Keeping(
+                table, latest, changed, discarded, accepted, compaction, isHeld, compactedThrough, keys, bytes);
     }
 
-public KeyFacts keyFacts() {
+    public KeyFacts keyFacts() {
         return Objects.requireNonNullElse(keys, KeyFacts.UNKNOWN);
     }
 
@@ -114,13 +116,23 @@ public KeyFacts keyFacts() {
                 compaction,
                 isHeld,
                 compactedThrough,
-                facts.equals(KeyFacts.UNKNOWN) ? null : facts, bytesEach);
+                facts.equals(KeyFacts.UNKNOWN) ? null : facts,
+                bytesEach);
     }
 
     /** Returns the record of a table that keeps its values, under some rules or with null only for snapshots. */
     public Keeping keptUnder(@Nullable CompactionRules rules, boolean forSnapshots, long ticket) {
         return new Keeping(
-                table, true, ticket, discarded, accepted, rules, forSnapshots && rules != null, Stamps.NONE, keys, bytesEach);
+                table,
+                true,
+                ticket,
+                discarded,
+                accepted,
+                rules,
+                forSnapshots && rules != null,
+                Stamps.NONE,
+                keys,
+                bytesEach);
     }
 
     public Keeping endedAt(long stamp) {
@@ -128,7 +140,8 @@ public KeyFacts keyFacts() {
     }
 
     public Keeping acceptedBy(long ticket) {
-        return new Keeping(table, latest, changed, discarded, ticket, compaction, isHeld, compactedThrough, keys, bytesEach);
+        return new Keeping(
+                table, latest, changed, discarded, ticket, compaction, isHeld, compactedThrough, keys, bytesEach);
     }
 
     public Keeping discardedBy(long ticket) {

@@ -131,7 +131,7 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
         }
     }
 
-@Tag(1512)
+    @Tag(1512)
     public record ReadImportState(int shard, int table) implements ToShard<ImportState> {}
 
     /** Whether a successor needs no more of a table from the ended shards, whether it has trimmed any later change, and whether it has one left. */

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.compaction.CompactionProtocol.RecallKeeping;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -9,6 +8,7 @@ import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.compaction.CompactionProtocol.ReadImportState;
+import braid.compaction.CompactionProtocol.RecallKeeping;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.compaction.TableValues.Gap;
@@ -206,7 +206,10 @@ final class Compactor {
         incomplete.remove(values);
         Gap gap = values.unacceptedGap(context.catalog());
         // A topic's own retention is no trouble, unless somebody wants its snapshots.
-        if (gap != null && (gap.isLoss() || !(values.expire(context.catalog()) || Keeping.of(context.catalog(), values.table()).bytesInForce() > 0))) {
+        if (gap != null
+                && (gap.isLoss()
+                        || !(values.expire(context.catalog())
+                                || Keeping.of(context.catalog(), values.table()).bytesInForce() > 0))) {
             incomplete.add(values);
         }
         if (values.areDiscarded(context.catalog())) {
@@ -214,7 +217,7 @@ final class Compactor {
             return;
         }
         recallIfForgotten(values);
-RangeMove move = values.shard().span().endedFor();
+        RangeMove move = values.shard().span().endedFor();
         if (values.areKept(context.catalog())
                 && !values.reach(values.shard().logs().history().latest().openStart())) {
             var unused = flush(values);
@@ -239,7 +242,10 @@ RangeMove move = values.shard().span().endedFor();
     private void recallIfForgotten(TableValues values) {
         Catalog catalog = context.catalog();
         TableValues.Listing listing = Keeping.of(catalog, values.table()).latest() ? null : values.listing();
-        if (listing != null && !listing.isReleased() && catalog.table(values.table()) != null && Keeping.hasAllFields(catalog)) {
+        if (listing != null
+                && !listing.isReleased()
+                && catalog.table(values.table()) != null
+                && Keeping.hasAllFields(catalog)) {
             Futures.whenDone(
                     context.loop(),
                     context.leaders().call(new RecallKeeping(values.table(), listing.discarded())),
@@ -248,7 +254,7 @@ RangeMove move = values.shard().span().endedFor();
         }
     }
 
-/** No file is an input of two merges, since the later one takes only what follows the other's. */
+    /** No file is an input of two merges, since the later one takes only what follows the other's. */
     private List<ValueFile> toMerge(TableValues values, Lane lane, List<ValueFile> files) {
         List<ValueFile> others = merging.get(new Job(values, lane == Lane.MERGE ? Lane.SECOND_MERGE : Lane.MERGE));
         if (others != null) {

@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -15,6 +14,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
 import braid.shard.Registers;
@@ -135,7 +135,7 @@ final class ListingFallback {
         return !context.catalog().shardMap().before(values.shard().id()).isEmpty();
     }
 
-private List<ValueFile> here(Listing listing) {
+    private List<ValueFile> here(Listing listing) {
         return listing.files().stream().filter(file -> folder.has(file.name())).toList();
     }
 }

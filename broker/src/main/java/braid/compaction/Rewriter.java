@@ -166,13 +166,16 @@ final class Rewriter {
         List<Position> expired = made.givenUp.expired();
         Horizon now = values.horizon(context.catalog());
         boolean isAsLimited = made.bytesEach > 0 && made.bytesEach == now.bytesEach();
-if ((!isAsLimited && expired.stream().anyMatch(row -> row.stamp() > now.valuesThrough()))
+        if ((!isAsLimited && expired.stream().anyMatch(row -> row.stamp() > now.valuesThrough()))
                 || made.givenUp.deletes().stream().anyMatch(row -> row.stamp() > now.tombstonesThrough())) {
             throw claim.lost();
         }
         CompactionRules rules = values.compaction(context.catalog());
-        // Every tombstone stays for a grace too. The rest of that is left for a consumer to commit what it read just before the trim.
-long keptMillis = rules == null ? 0 : Math.min(rules.tombstoneMillis() + ValueAges.GRACE_MILLIS / 3, Stamps.toMillis(claim.name.claim()));
+        // Every tombstone stays for a grace too. The rest of that is left for a consumer to commit what it read just
+        // before the trim.
+        long keptMillis = rules == null
+                ? 0
+                : Math.min(rules.tombstoneMillis() + ValueAges.GRACE_MILLIS / 3, Stamps.toMillis(claim.name.claim()));
         long trimmedBy = claim.name.claim() - Stamps.ofMillis(keptMillis);
         boolean isPinned = values.isPinned(context.catalog());
         Listing noted = listing.withExpired(isPinned ? expired : List.of())
@@ -266,7 +269,8 @@ long keptMillis = rules == null ? 0 : Math.min(rules.tombstoneMillis() + ValueAg
                         })
                         .thenCompose(done -> worker.submit(() -> new Made(
                                 Optional.ofNullable(rewrite.finish()).map(file -> file.inVersion(version)),
-                                rewrite.givenUp(), target.horizon().bytesEach()))));
+                                rewrite.givenUp(),
+                                target.horizon().bytesEach()))));
         return folder.track(claim.name, worker, made, result -> result.file.isPresent());
     }
 

@@ -1,12 +1,11 @@
 package braid.compaction;
 
-import braid.model.Table;
-import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
+import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ExportedValues;
 import braid.compaction.CompactionProtocol.FlushValues;
@@ -28,6 +27,7 @@ import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
+import braid.model.Table;
 import braid.peer.NodeContext;
 import braid.shard.Registers;
 import braid.shard.Shard;
@@ -60,7 +60,11 @@ final class SnapshotService {
     void start() {
         shards.serve(ReserveSnapshot.class, this::reserve);
         shards.serve(KeepSnapshot.class, this::keep);
-shards.serve(AdoptSnapshots.class, (shard, request) -> ValueHandover.adopt(new TableValues(shard, request.table()), request.points(), context.loop()).thenApply(logged -> new Done()));
+        shards.serve(
+                AdoptSnapshots.class,
+                (shard, request) -> ValueHandover.adopt(
+                                new TableValues(shard, request.table()), request.points(), context.loop())
+                        .thenApply(logged -> new Done()));
         shards.serve(FlushValues.class, this::flush);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
@@ -234,9 +238,14 @@ shards.serve(AdoptSnapshots.class, (shard, request) -> ValueHandover.adopt(new T
         Table table = context.catalog().table(values.table());
         if (values.isReleased() && move != null && table != null) {
             return ValueHandover.readOn(request, table, move, context.leaders())
-                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE) ? refuseUnreserved(values, point) : CompletableFuture.failedFuture(error));
+                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)
+                            ? refuseUnreserved(values, point)
+                            : CompletableFuture.failedFuture(error));
         }
-        if (!isReserved(values, point)) { return refuseUnreserved(values, point); } return reader.awaitFlush(values, point)
+        if (!isReserved(values, point)) {
+            return refuseUnreserved(values, point);
+        }
+        return reader.awaitFlush(values, point)
                 .thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
     }
@@ -301,7 +310,13 @@ shards.serve(AdoptSnapshots.class, (shard, request) -> ValueHandover.adopt(new T
         }
         return reader.read(
                 values.shard(),
-                new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), request.prefixes(), false, Math.max(point, values.inheritedThrough())));
+                new SnapshotScan.Query(
+                        values.files(),
+                        request.after(),
+                        request.endPartition(),
+                        request.prefixes(),
+                        false,
+                        Math.max(point, values.inheritedThrough())));
     }
 
     /**

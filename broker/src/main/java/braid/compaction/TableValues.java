@@ -314,7 +314,8 @@ public record TableValues(Shard shard, int table) {
         boolean isInDoubt = catalog.get(Schema.DOUBT, "") != null;
         if (rules == null) {
             long trimmed = isInDoubt ? Stamps.NONE : trimmedThrough();
-            return new Horizon(isPinned(catalog) ? trimmed : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false, 0);
+            return new Horizon(
+                    isPinned(catalog) ? trimmed : Horizon.OF_SNAPSHOTS.tombstonesThrough(), lapsed, false, 0);
         }
         Horizon byAge = (isInDoubt ? ValueAges.NONE : ages()).horizon(rules);
         return new Horizon(
@@ -324,7 +325,7 @@ public record TableValues(Shard shard, int table) {
                 isInDoubt ? 0 : Keeping.of(catalog, table).bytesInForce());
     }
 
-/** Returns the stamp at or below which the log has trimmed the table. */
+    /** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
     }

@@ -82,7 +82,9 @@ public record ValueAges(Marks sinceFlush, Marks sinceTrim) {
     Horizon horizon(CompactionRules rules) {
         return new Horizon(
                 sinceTrim.reaching(rules.tombstoneMillis() + GRACE_MILLIS),
-                sinceFlush.reaching(valueLimit(rules)), true, 0);
+                sinceFlush.reaching(valueLimit(rules)),
+                true,
+                0);
     }
 
     /** Returns the stamp up to which the values are past their retention. New consumers begin there. */

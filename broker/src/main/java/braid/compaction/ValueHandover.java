@@ -1,19 +1,18 @@
 package braid.compaction;
 
-import braid.model.Lineage;
-import braid.compaction.CompactionProtocol.SnapshotRows;
-import braid.compaction.CompactionProtocol.ReadSnapshot;
-import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.RetentionRules;
+import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ImportState;
 import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadImportState;
+import braid.compaction.CompactionProtocol.ReadSnapshot;
+import braid.compaction.CompactionProtocol.SnapshotRows;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.host.Loop;
@@ -21,6 +20,7 @@ import braid.latest.SnapshotPoints;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.ShardRange;
@@ -131,16 +131,23 @@ final class ValueHandover {
                     long last = values.shard().logs().lastStampOf(values.table());
                     SnapshotPoints lasting = values.points().from(last);
                     boolean isNeeded = states.stream().noneMatch(ImportState::hasTrimmedSince)
-                            && !(last > values.inheritedThrough() && values.trimmedThrough() >= last && lasting.equals(SnapshotPoints.NONE));
-                    if ((isNeeded && !hasEndedARetentionAgo(values)) || !states.stream().allMatch(ImportState::isDone)) {
+                            && !(last > values.inheritedThrough()
+                                    && values.trimmedThrough() >= last
+                                    && lasting.equals(SnapshotPoints.NONE));
+                    if ((isNeeded && !hasEndedARetentionAgo(values))
+                            || !states.stream().allMatch(ImportState::isDone)) {
                         return completedFuture(false);
                     }
-                    boolean passesOn = isNeeded && !lasting.equals(SnapshotPoints.NONE) && Keeping.hasAllFields(catalog);
+                    boolean passesOn =
+                            isNeeded && !lasting.equals(SnapshotPoints.NONE) && Keeping.hasAllFields(catalog);
                     return Futures.all(move.successors().stream()
                                     .filter(successor -> passesOn)
-                                    .map(successor -> leaders.call(new AdoptSnapshots(successor.shard(), values.table(), lasting)))
+                                    .map(successor -> leaders.call(
+                                            new AdoptSnapshots(successor.shard(), values.table(), lasting)))
                                     .toList())
-                            .thenCompose(adopted -> values.shard().update(values.toPassOn(Keeping.of(catalog, values.table()).discarded())))
+                            .thenCompose(adopted -> values.shard()
+                                    .update(values.toPassOn(
+                                            Keeping.of(catalog, values.table()).discarded())))
                             .thenApply(stamp -> true);
                 });
     }
@@ -171,7 +178,8 @@ final class ValueHandover {
             for (int i = 0; i < bounds.length; i += 2) {
                 if (bounds[i] <= after.partition() && after.partition() < bounds[i + 1]) {
                     long end = Math.min(bounds[i + 1], request.endPartition());
-                    return leaders.call(new ReadSnapshot(next.shard(), Lineage.UNKNOWN_EPOCH, after, end, request.prefixes()))
+                    return leaders.call(new ReadSnapshot(
+                                    next.shard(), Lineage.UNKNOWN_EPOCH, after, end, request.prefixes()))
                             .thenApply(rows -> rows.reached() != null || end == request.endPartition()
                                     ? rows
                                     : new SnapshotRows(rows.pieces(), new Position(after.stamp(), end, 0)));
@@ -181,7 +189,7 @@ final class ValueHandover {
         return Futures.refused(ErrorCode.CURSOR_UNSAFE, "No successor has the partition.");
     }
 
-/** An idle table has no trim that would show it. */
+    /** An idle table has no trim that would show it. */
     private boolean hasEndedARetentionAgo(TableValues values) {
         endedSince.keySet().removeIf(shard -> catalog.shardMap().range(shard) == null);
         long since = endedSince.computeIfAbsent(values.shard().id(), first -> loop.nowMicros());

@@ -1,16 +1,16 @@
 package braid.client;
 
-import braid.model.Run;
-import braid.model.Piece;
-import java.time.Instant;
-import braid.model.ChangeFormat;
-import braid.protocol.CompactedProtocol.ReadCompacted;
-import braid.model.Feed;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.PartitionIds;
+import braid.model.Piece;
 import braid.model.Position;
+import braid.model.Run;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -71,7 +71,9 @@ final class ChangeFinder {
     static CompletableFuture<@Nullable Change> compacted(BraidClient client, Feed topic, int partition, long position) {
         return client.call(new ReadCompacted(topic.id(), partition, position)).thenCompose(page -> {
             if (page.pieces().isEmpty()) {
-                return page.isLast() ? CompletableFuture.completedFuture(null) : compacted(client, topic, partition, page.reached());
+                return page.isLast()
+                        ? CompletableFuture.completedFuture(null)
+                        : compacted(client, topic, partition, page.reached());
             }
             Run row = Piece.runsOf(page.pieces()).get(0);
             ChangeFormat bytes = new ChangeFormat();
@@ -92,7 +94,7 @@ final class ChangeFinder {
         });
     }
 
-private void look() {
+    private void look() {
         try {
             while (!found.isDone()) {
                 Batch batch = reader.poll();

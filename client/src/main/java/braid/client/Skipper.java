@@ -1,8 +1,7 @@
 package braid.client;
 
-import static java.util.Objects.requireNonNull;
-import java.util.function.Function;
 import static braid.protocol.Arguments.require;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one skip. It reads the change, asks whether the group would take the skip, saves the copy, and only then stores the skip. */
@@ -167,20 +167,24 @@ final class Skipper {
                 .filter(offset -> offset >= 0 && offset <= options.offset)
                 .findAny()
                 .orElse(options.offset);
-        Function<Long, CompletableFuture<@Nullable Change>> first = from -> ChangeFinder.compacted(client, feed, options.stream, from);
+        Function<Long, CompletableFuture<@Nullable Change>> first =
+                from -> ChangeFinder.compacted(client, feed, options.stream, from);
         return first.apply(position).thenCompose(change -> {
             require(
                     change != null && change.sequence() == position + 1,
                     "Stream %d has no record at offset %d. It has been compacted away.",
                     options.stream,
                     options.offset);
-            return first.apply(numbering.positionOf(committed)).thenApply(next -> new Found(
-                    requireNonNull(change),
-                    new SkippedOffset(options.offset, Objects.equals(next, change) ? committed : numbering.offsetAt(position))));
+            return first.apply(numbering.positionOf(committed))
+                    .thenApply(next -> new Found(
+                            requireNonNull(change),
+                            new SkippedOffset(
+                                    options.offset,
+                                    Objects.equals(next, change) ? committed : numbering.offsetAt(position))));
         });
     }
 
-private CompletableFuture<Offset> find(Feed feed, Goal goal, long given) {
+    private CompletableFuture<Offset> find(Feed feed, Goal goal, long given) {
         return client.call(new FindOffset(feed.id(), options.stream, goal, given));
     }
 

@@ -75,7 +75,7 @@ public record TopicPolicy(
         }
     }
 
-/** Returns whether compacted values would expire within a history of so long. */
+    /** Returns whether compacted values would expire within a history of so long. */
     public boolean expiresValuesWithin(TableRetention history, long clusterMillis) {
         return compaction != null
                 && compaction.under(clusterMillis).valueMillis()

@@ -1,6 +1,5 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Cursor;
@@ -9,6 +8,7 @@ import braid.model.Stamps;
 import braid.protocol.ReadProtocol.Located;
 import braid.wire.Bytes;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.time.Instant;
@@ -748,9 +748,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param isStart whether the coordinator stored it as the place where a member began, and nobody committed it
      * @param earlierEnd the partition's end when the offset was committed, if it lay beyond that
      * @param undoesSkips whether it is known to be no repeated commit of a consumer that is stuck at a skipped record
- * @param reachedAt in a pinned table that keeps its latest values, the millisecond at which it was first committed; or 0
- */
- public record KafkaOffset(
+     * @param reachedAt in a pinned table that keeps its latest values, the millisecond at which it was first committed; or 0
+     */
+    public record KafkaOffset(
             String feed,
             int stream,
             long offset,
@@ -759,7 +759,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             long uncheckedAt,
             boolean isStart,
             @Nullable Long earlierEnd,
-            boolean undoesSkips, @Since(9) long reachedAt) {
+            boolean undoesSkips,
+            @Since(9) long reachedAt) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
@@ -787,7 +788,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset beyond(long end) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips, reachedAt);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips, reachedAt);
         }
 
         public KafkaOffset inFeed(long other) {
@@ -796,19 +798,22 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset undoingSkips() {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true, reachedAt);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true, reachedAt);
         }
 
         public KafkaOffset withReachedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, undoesSkips, millis);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, undoesSkips, millis);
         }
 
-public boolean isProgress() {
+        public boolean isProgress() {
             return offset > 0 && !isStart;
         }
 
         public KafkaOffset withUncheckedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips, reachedAt);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips, reachedAt);
         }
     }
 }

@@ -1,9 +1,10 @@
 package braid.latest;
 
-import org.agrona.collections.Long2LongHashMap;
-import braid.model.PartitionIds;
 import braid.host.Disk;
+import braid.model.PartitionIds;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
 /** Finds the rows that a limit on each partition's size takes. A row counts for its share of the files' compressed size. */
 final class PartitionSizes {
     private static final int ROWS_A_STEP = 1 << 16;

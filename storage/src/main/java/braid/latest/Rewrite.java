@@ -24,7 +24,7 @@ public final class Rewrite {
     private final Horizon horizon;
     private final ErasedKeys erased;
     private final ValueFileWriter writer;
-private final @Nullable PartitionSizes sizes;
+    private final @Nullable PartitionSizes sizes;
     private final GivenUp givenUp = new GivenUp(new ArrayList<>(), new ArrayList<>());
 
     /** The row before the present one, if it is a delete that goes unless it ends its partition. */
@@ -55,8 +55,9 @@ private final @Nullable PartitionSizes sizes;
         }
     }
 
-    private Rewrite(List<Rows.Source> sources, Target target, KeyTable table, @Nullable PartitionSizes sizes) { this.sizes = sizes;
-this.rows = new ResolvedRows(sources, table, 0, 0, PartitionIds.END);
+    private Rewrite(List<Rows.Source> sources, Target target, KeyTable table, @Nullable PartitionSizes sizes) {
+        this.sizes = sizes;
+        this.rows = new ResolvedRows(sources, table, 0, 0, PartitionIds.END);
         this.points = target.points;
         this.isOldest = target.isOldest;
         this.horizon = target.horizon;
@@ -72,21 +73,26 @@ this.rows = new ResolvedRows(sources, table, 0, 0, PartitionIds.END);
     /** Begins with files that follow each other, oldest first. */
     public static Rewrite ofFiles(List<ValueFile> files, Target target, KeyTable table) {
         long limit = target.isOldest ? target.horizon.bytesEach() : 0;
-        boolean mayExceed = limit > 0 && files.stream().mapToLong(ValueFile::length).sum() > limit;
-        return new Rewrite(FileRows.of(target.disk, files), target, table, mayExceed ? new PartitionSizes(target.disk, files, table, limit) : null);
+        boolean mayExceed =
+                limit > 0 && files.stream().mapToLong(ValueFile::length).sum() > limit;
+        return new Rewrite(
+                FileRows.of(target.disk, files),
+                target,
+                table,
+                mayExceed ? new PartitionSizes(target.disk, files, table, limit) : null);
     }
 
     /** Does some of the work, and returns whether any is left. */
     public boolean step() throws IOException {
-if (sizes != null && sizes.measureSome()) {
-return true;
-}
+        if (sizes != null && sizes.measureSome()) {
+            return true;
+        }
         for (long bytes = 0; rows.hasRow() && bytes < BYTES_A_STEP; rows.next()) {
             Rows row = ErasedRow.orElse(rows.row(), erased);
             long until = rows.until();
             settleLastDelete(row.partition);
             boolean isExcess = sizes != null && sizes.takes(rows.row(), until);
-if (isExcess || (isOldest && row.stamp <= horizon.valuesThrough())) {
+            if (isExcess || (isOldest && row.stamp <= horizon.valuesThrough())) {
                 note(row, givenUp.expired);
             } else if (isNeeded(row, until)) {
                 writer.addInTurn(row, until, Delete.HIDES_VALUES);

@@ -36,7 +36,12 @@ public final class SnapshotScan {
      * @param asOf the position's stamp, or a later one before which the table has not changed
      */
     public record Query(
-            List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog, long asOf) {
+            List<ValueFile> files,
+            Position after,
+            long endPartition,
+            List<String> prefixes,
+            boolean isOfLog,
+            long asOf) {
         public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
             this(files, after, endPartition, prefixes, isOfLog, after.stamp());
         }
@@ -99,7 +104,8 @@ public final class SnapshotScan {
             }
             partition = row.partition;
             sequence = row.sequence;
-            if (query.asOf < rows.until() && row.stamp <= query.asOf
+            if (query.asOf < rows.until()
+                    && row.stamp <= query.asOf
                     && (query.isOfLog || !row.isDelete)
                     && hasPrefix(row, prefixes)) {
                 long stamp = query.isOfLog ? row.stamp : point;

@@ -1,12 +1,11 @@
 package braid.control.tables;
 
-import braid.model.TopicPolicy;
-import braid.compaction.CompactionProtocol.RecallKeeping;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.KeyFacts;
 import braid.compaction.CompactionProtocol.FlushValues;
 import braid.compaction.CompactionProtocol.FlushedValues;
+import braid.compaction.CompactionProtocol.RecallKeeping;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Draft;
@@ -16,6 +15,7 @@ import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
+import braid.model.TopicPolicy;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.CompactedProtocol.AllowKeyless;
@@ -57,13 +57,17 @@ final class KeepingEditor {
                 request -> request.latest() && request.complete() && Keeping.hasAllFields(catalog)
                         ? accept(request)
                         : order(request, before -> set(before, request)));
-        editor.serve(RecallKeeping.class, request -> editor.edit(draft -> {
-            Keeping before = Keeping.of(catalog, request.table());
-            if (catalog.table(request.table()) != null && !before.latest() && before.discarded() <= request.discarded()) {
-                put(draft, before, before.keptUnder(null, true, before.changed() + 1));
-            }
-        }));
-editor.serve(
+        editor.serve(
+                RecallKeeping.class,
+                request -> editor.edit(draft -> {
+                    Keeping before = Keeping.of(catalog, request.table());
+                    if (catalog.table(request.table()) != null
+                            && !before.latest()
+                            && before.discarded() <= request.discarded()) {
+                        put(draft, before, before.keptUnder(null, true, before.changed() + 1));
+                    }
+                }));
+        editor.serve(
                 AllowKeyless.class,
                 request -> editor.edit(draft -> {
                     Keeping before = Keeping.of(catalog, request.table());
@@ -79,7 +83,10 @@ editor.serve(
             draft.put(
                     Keeping.KIND,
                     table,
-                    Keeping.hasAllFields(catalog) ? kept.with(KeyFacts.ofNewTable(catalog)).limitedTo(request.policy().valueBytes()) : kept);
+                    Keeping.hasAllFields(catalog)
+                            ? kept.with(KeyFacts.ofNewTable(catalog))
+                                    .limitedTo(request.policy().valueBytes())
+                            : kept);
         }
     }
 
@@ -90,13 +97,19 @@ editor.serve(
         Keeping after = before;
         if (!Objects.equals(rules, before.policy())) {
             after = rules == null
-                    ? before.keptUnder(before.compaction(), before.isForSnapshots(), ticket).endedAt(Keeping.UNSETTLED)
+                    ? before.keptUnder(before.compaction(), before.isForSnapshots(), ticket)
+                            .endedAt(Keeping.UNSETTLED)
                     : before.keptUnder(rules, before.isForSnapshots(), ticket);
         }
-        put(draft, before, after.compaction() != null && Keeping.hasAllFields(catalog) ? after.limitedTo(policy.valueBytes()) : after);
+        put(
+                draft,
+                before,
+                after.compaction() != null && Keeping.hasAllFields(catalog)
+                        ? after.limitedTo(policy.valueBytes())
+                        : after);
     }
 
-/** Notes among how many partitions a pinned table's keys are placed from now on, or that they have {@linkplain KeyFacts#MOVED moved}. */
+    /** Notes among how many partitions a pinned table's keys are placed from now on, or that they have {@linkplain KeyFacts#MOVED moved}. */
     static void notePlacing(Draft draft, Catalog catalog, int table, int partitions) {
         Keeping before = Keeping.of(catalog, table);
         if (Keeping.hasAllFields(catalog) || (partitions == KeyFacts.MOVED && before.latest())) {

@@ -1,7 +1,5 @@
 package braid.server;
 
-import braid.model.Stamps;
-import braid.model.CompactionRules;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -12,9 +10,11 @@ import braid.host.Network;
 import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
+import braid.model.CompactionRules;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.ShardMap;
+import braid.model.Stamps;
 import braid.node.Node;
 import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
@@ -61,7 +61,7 @@ public final class FrontendContext {
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
-private volatile boolean datesCommits;
+    private volatile boolean datesCommits;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -229,10 +229,12 @@ private volatile boolean datesCommits;
     public boolean mayHaveForgottenSince(Feed feed, long millis) {
         Keeping keeping = keepingOf(feed);
         CompactionRules rules = keeping.compaction();
-        return rules != null && (loop().wallMicros() / 1000 - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
+        return rules != null
+                && (loop().wallMicros() / 1000 - millis >= rules.tombstoneMillis()
+                        || Stamps.toMillis(keeping.changed()) >= millis);
     }
 
-private Keeping keepingOf(Feed feed) {
+    private Keeping keepingOf(Feed feed) {
         Keeping known = kept.get(feed.id());
         return known == null ? Keeping.none(feed.id()) : known;
     }
@@ -338,7 +340,7 @@ private Keeping keepingOf(Feed feed) {
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
             datesCommits = Keeping.hasAllFields(catalog);
-hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
+            hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();
             tables = catalog.tables();

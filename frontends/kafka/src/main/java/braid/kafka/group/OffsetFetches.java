@@ -1,6 +1,5 @@
 package braid.kafka.group;
 
-import java.util.function.BiFunction;
 import static braid.kafka.group.StartOffsets.NO_OFFSET;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -40,7 +40,7 @@ final class OffsetFetches {
     /** Gives the offset at which a consumer is to start, or refuses it. */
     private interface Check extends BiFunction<Feed, OffsetFetchResponsePartition, CompletableFuture<Long>> {}
 
-private OffsetFetches() {}
+    private OffsetFetches() {}
 
     /** Reads the record itself, since a frontend's memory may be out of date without its knowing. */
     static CompletableFuture<OffsetFetchResponseData> fetch(Call<OffsetFetchRequestData> call) {
@@ -95,12 +95,13 @@ private OffsetFetches() {}
         // A tool that only looks at the group, or is about to move it, must get the offsets that a member is refused.
         List<Member.Profile> namesakes = last.seats().stream()
                 .map(Generation.Seat::profile)
-                .filter(member -> !record.members().isEmpty() && member.clientId().equals(call.head().clientId()))
+                .filter(member -> !record.members().isEmpty()
+                        && member.clientId().equals(call.head().clientId()))
                 .toList();
         boolean isGuarded = namesakes.stream().anyMatch(Member.Profile::isGuarded);
         boolean isConsumer = call.request().topics() != null
                 && (!namesakes.isEmpty() || last.outsiders().contains(StoppedReaders.consumerOf(call)));
-asked.forEach((topic, partitions) -> topics.add(answer(
+        asked.forEach((topic, partitions) -> topics.add(answer(
                         call,
                         topic,
                         partitions,
@@ -111,9 +112,15 @@ asked.forEach((topic, partitions) -> topics.add(answer(
                         record,
                         isGuarded)
                 .thenCompose(found -> isGuarded
-                        ? refuseIfGone(call, found, (feed, start) -> SkipGuard.checkStart(call.caller(), feed, start.partitionIndex(), start.committedOffset()))
+                        ? refuseIfGone(
+                                call,
+                                found,
+                                (feed, start) -> SkipGuard.checkStart(
+                                        call.caller(), feed, start.partitionIndex(), start.committedOffset()))
                         : completedFuture(found))
-                .thenCompose(found -> isConsumer ? refuseIfPastTombstones(call, found, stored.getOrDefault(topic, Map.of())) : completedFuture(found))));
+                .thenCompose(found -> isConsumer
+                        ? refuseIfPastTombstones(call, found, stored.getOrDefault(topic, Map.of()))
+                        : completedFuture(found))));
         return Futures.all(topics)
                 .thenCombine(
                         noteOutsider(call, record, last), (all, noted) -> new OffsetFetchResponseData().setTopics(all));
@@ -162,15 +169,14 @@ asked.forEach((topic, partitions) -> topics.add(answer(
 
     private static CompletableFuture<OffsetFetchResponsePartition> refuseIfGone(
             Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start, Check check) {
-if (start.errorCode() != Errors.NONE.code()) {
+        if (start.errorCode() != Errors.NONE.code()) {
             return completedFuture(start);
         }
         int partition = start.partitionIndex();
         return KafkaErrors.orElse(
                 call.caller()
                         .topic(topic)
-                        .thenCompose(
-                                feed -> check.apply(feed, start))
+                        .thenCompose(feed -> check.apply(feed, start))
                         .thenApply(start::setCommittedOffset),
                 why -> {
                     if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {

@@ -83,12 +83,19 @@ public final class SkipGuard {
      */
     static CompletableFuture<Long> checkTombstones(Call<?> call, Feed feed, KafkaOffset stored) {
         long offset = stored.offset();
-        if (offset <= 0 || stored.identity() != feed.identity() || stored.reachedAt() == 0 || !call.context().mayHaveForgottenSince(feed, stored.reachedAt())) {
+        if (offset <= 0
+                || stored.identity() != feed.identity()
+                || stored.reachedAt() == 0
+                || !call.context().mayHaveForgottenSince(feed, stored.reachedAt())) {
             return completedFuture(offset);
         }
         Caller caller = call.caller();
         return caller.outages
-                .either(feed, stored.stream(), () -> caller.offset(feed, stored.stream(), Goal.PAST_FORGOTTEN, stored.reachedAt()), Outages::refusal)
+                .either(
+                        feed,
+                        stored.stream(),
+                        () -> caller.offset(feed, stored.stream(), Goal.PAST_FORGOTTEN, stored.reachedAt()),
+                        Outages::refusal)
                 .thenApply(past -> {
                     if (past.changes() > 0 && offset <= Numbering.of(past).offsetAfter(past.changes() - 1)) {
                         throw new BraidException(
@@ -100,7 +107,7 @@ public final class SkipGuard {
                 });
     }
 
-/** Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known. */
+    /** Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known. */
     static CompletableFuture<Boolean> isAnyGone(
             Call<?> call, String group, JoinPoint joined, List<KafkaOffset> offsets, Goal goal) {
         return Futures.all(offsets.stream()

@@ -130,7 +130,7 @@ public final class StoredGroup {
 
     CompletableFuture<Void> keep(List<KafkaOffset> given) {
         given.forEach(offset -> put(asFirstReached(offset)));
-return write();
+        return write();
     }
 
     /** Returns whether the last write stored an offset as a later one, since it stands before a record that the group skips. */
@@ -303,12 +303,14 @@ return write();
     /** A consumer that is stuck commits its offset again and again. */
     private KafkaOffset asFirstReached(KafkaOffset offset) {
         return offsetIn(Commits.partitionOf(offset))
-                .filter(last -> last.reachedAt() != 0 && last.offset() == offset.offset() && last.identity() == offset.identity())
+                .filter(last -> last.reachedAt() != 0
+                        && last.offset() == offset.offset()
+                        && last.identity() == offset.identity())
                 .map(last -> offset.withReachedAt(last.reachedAt()))
                 .orElse(offset);
     }
 
-private void put(KafkaOffset offset) {
+    private void put(KafkaOffset offset) {
         offsets.put(new TopicPartition(offset.feed(), offset.stream()), offset);
     }
 
@@ -387,7 +389,7 @@ private void put(KafkaOffset offset) {
             movedBySkips = new HashSet<>();
             if (!stored.offsets().equals(record.offsets())) {
                 record.offsets().forEach(sent -> movedBySkips.add(sent.withReachedAt(0)));
-stored.offsets().forEach(kept -> movedBySkips.remove(kept.withReachedAt(0)));
+                stored.offsets().forEach(kept -> movedBySkips.remove(kept.withReachedAt(0)));
             }
             return stored;
         });

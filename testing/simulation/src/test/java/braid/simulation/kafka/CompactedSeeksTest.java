@@ -1,8 +1,8 @@
 package braid.simulation.kafka;
 
-import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.simulation.ExpectedToFail;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -61,7 +61,7 @@ final class CompactedSeeksTest extends TopicStory {
         assertThat(world.nowMicros() - asked).isGreaterThanOrEqualTo(500_000);
     }
 
-@ExpectedToFail
+    @ExpectedToFail
     void aSearchByTimeIsToldOfARemovedRecordWhoseTimestampWasAhead() {
         startCluster();
         create();

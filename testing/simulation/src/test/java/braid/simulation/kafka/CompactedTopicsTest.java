@@ -1,22 +1,22 @@
 package braid.simulation.kafka;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import braid.protocol.KafkaProtocol.Goal;
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.protocol.CompactedProtocol.ReadCompacted;
-import braid.model.ErrorCode;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import braid.catalog.Catalog;
 import braid.catalog.RangeMove.Successor;
 import braid.client.Admin;
 import braid.config.NodeConfig.Tuning;
 import braid.model.CompactionRules;
+import braid.model.ErrorCode;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.TableRetention;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.simulation.CompactedLog;
 import braid.simulation.CompactedTopic;
 import braid.simulation.Faults;
@@ -158,11 +158,14 @@ final class CompactedTopicsTest extends Story {
         awaitHealth();
         pass(5);
 
-        long first = world.await(cluster.operator.call(new FindOffset(topic.feed.id(), 0, Goal.EARLIEST, 0))).changes();
-        assertRefused(ErrorCode.CONFLICT, () -> world.await(cluster.operator.call(new ReadCompacted(topic.feed.id(), 0, first))));
+        long first = world.await(cluster.operator.call(new FindOffset(topic.feed.id(), 0, Goal.EARLIEST, 0)))
+                .changes();
+        assertRefused(
+                ErrorCode.CONFLICT,
+                () -> world.await(cluster.operator.call(new ReadCompacted(topic.feed.id(), 0, first))));
     }
 
-/** The random runs are mostly over before a tombstone or a value expires. */
+    /** The random runs are mostly over before a tombstone or a value expires. */
     @ParameterizedTest
     @MethodSource("seeds")
     void consumersEndRightThroughALongStormWithMoves(long seed) {

@@ -77,7 +77,7 @@ final class TopicSettingChangesTest extends TopicStory {
         assertThat(readFrom(0)).isEqualTo(REFUSED);
     }
 
-@Test
+    @Test
     void recordsThatTheClustersLimitTakesWithinTheLagAreNotSkippedInSilence() {
         startCluster(new Policy(Duration.ofDays(1), 100_000, Policy.DEFAULT.replaceAfter()));
         create("cleanup.policy=compact", "min.compaction.lag.ms=3600000");

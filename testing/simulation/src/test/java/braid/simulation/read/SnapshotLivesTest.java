@@ -1,30 +1,26 @@
 package braid.simulation.read;
 
-import java.util.Optional;
-import braid.client.Reader;
-import braid.simulation.ExpectedToFail;
-import java.util.function.Function;
-import braid.wire.Bytes;
-import braid.simulation.RangeMoves;
-import braid.simulation.ForcedRecovery;
-import braid.model.Table;
-import braid.model.ErrorCode;
-import braid.catalog.RangeMove.Successor;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
+import braid.catalog.RangeMove.Successor;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.compaction.Compaction;
 import braid.config.NodeConfig.Policy;
 import braid.latest.ValueFile;
+import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.simulation.ExpectedToFail;
+import braid.simulation.ForcedRecovery;
+import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimNode;
@@ -32,6 +28,9 @@ import braid.simulation.Story;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What a snapshot waits for, and what it keeps on the disks. */
@@ -102,7 +101,7 @@ final class SnapshotLivesTest extends Story {
         assertThat(rowsOn(node(0))).as(ExpectedToFail.SYMPTOM).isLessThanOrEqualTo(20);
     }
 
-@Test
+    @Test
     void aGroupThatBeganAtASnapshotOutlivesTheValuesAndAResize() {
         start(3, 2, 16, 2);
         world.await(cluster.operator.admin().keepLatest("orders"));
@@ -223,8 +222,10 @@ final class SnapshotLivesTest extends Story {
         save(100, i -> "key" + i);
         List<Change> rows = read(snapshotOf("orders"));
         Function<Change, String> text = row -> row.cursor().position() + row.keyText() + row.valueText();
-    String[] others = rows.stream().skip(1).map(text).toArray(String[]::new);
-    Supplier<List<Change>> rest = () -> read(ReadOptions.feed("orders").from(Start.after(rows.get(0).cursor())).untilNow());
+        String[] others = rows.stream().skip(1).map(text).toArray(String[]::new);
+        Supplier<List<Change>> rest = () -> read(ReadOptions.feed("orders")
+                .from(Start.after(rows.get(0).cursor()))
+                .untilNow());
         long slots = Table.SLOTS_PER_SHARD;
         List<Integer> nodes = List.of(0, 1, 2);
 
@@ -247,7 +248,9 @@ final class SnapshotLivesTest extends Story {
     void aCatalogThatHasLostTheRequestLearnsAgainThatValuesAreKept() {
         start(new Plan(6, 1, BRIEFLY, SMALL), 16, 1);
         SimNode survivor = followerOf(Catalog.SHARD);
-        List<SimNode> lost = cluster.replicasOf(Catalog.SHARD).stream().filter(node -> node != survivor).toList();
+        List<SimNode> lost = cluster.replicasOf(Catalog.SHARD).stream()
+                .filter(node -> node != survivor)
+                .toList();
         survivor.host.kill();
         world.await(cluster.operator.admin().keepLatest("orders"));
         save("ada");
@@ -269,7 +272,7 @@ final class SnapshotLivesTest extends Story {
         await(() -> RangeMoves.areDone(cluster));
     }
 
-@ExpectedToFail
+    @ExpectedToFail
     void aNewSnapshotNeedsNoOtherShardThoughTheTableMayHaveRecordsWithoutKeys() {
         start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
         world.await(cluster.operator.admin().keepLatest("orders"));
@@ -277,7 +280,8 @@ final class SnapshotLivesTest extends Story {
         loseTheSecondShard();
 
         List<Change> rows = new ArrayList<>();
-        try (Reader reader = world.await(cluster.operator.openReader(snapshotOf("changes").streams(0)))) {
+        try (Reader reader =
+                world.await(cluster.operator.openReader(snapshotOf("changes").streams(0)))) {
             for (int second = 0; second < 10; second++) {
                 pass(1);
                 Optional.ofNullable(reader.poll()).ifPresent(batch -> rows.addAll(batch.changes()));
@@ -288,7 +292,7 @@ final class SnapshotLivesTest extends Story {
         assertThat(rows).as(ExpectedToFail.SYMPTOM).isNotEmpty();
     }
 
-private void startWithStock() {
+    private void startWithStock() {
         start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
         world.await(cluster.operator.admin().keepingLatest().createTable("stock", 16, "", 2));
         for (int i = 0; i < 50; i++) {

@@ -1,32 +1,34 @@
 package braid.simulation.kafka.group;
 
-import org.apache.kafka.common.message.FetchResponseData;
+import static braid.model.CompactionRules.FOR_EVER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.client.SkipOptions;
+import braid.client.Skipped;
+import braid.client.Start;
+import braid.model.CompactionRules;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Partitioner;
+import braid.model.TableRetention;
+import braid.model.TopicPolicy;
+import braid.simulation.ExpectedToFail;
+import braid.simulation.SimNode;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import braid.client.Start;
-import braid.simulation.ExpectedToFail;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import braid.simulation.SimNode;
-import braid.client.Skipped;
-import braid.client.SkipOptions;
-import braid.model.ErrorCode;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.time.Duration;
-import braid.model.Partitioner;
-import braid.model.Feed;
-import braid.model.TopicPolicy;
-import braid.model.TableRetention;
-import braid.model.CompactionRules;
-import static braid.model.CompactionRules.FOR_EVER;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Groups that stand among the compacted records of a topic. */
 final class CompactedGroupsTest extends KafkaGroupStory {
     private static final String PRICES = "prices";
@@ -44,7 +46,8 @@ final class CompactedGroupsTest extends KafkaGroupStory {
 
         assertThatThrownBy(() -> world.await(cluster.operator.groups().skip(group, SkipOptions.offset(0, 1))))
                 .hasMessageContaining("compacted away");
-        assertRefused(ErrorCode.CONFLICT, () -> world.await(cluster.operator.groups().skip(group, SkipOptions.offset(0, 3))));
+        assertRefused(
+                ErrorCode.CONFLICT, () -> world.await(cluster.operator.groups().skip(group, SkipOptions.offset(0, 3))));
         Skipped skipped = world.await(cluster.operator.groups().skip(group, SkipOptions.offset(0, 2)));
 
         assertThat(skipped.change().keyText()).isEqualTo("bad");
@@ -97,8 +100,12 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         write("a", "b=1");
         pass(PAST_HISTORY);
 
-        world.await(cluster.operator.admin().changeTopic(
-                topic, new TopicPolicy(HISTORY, null, List.of()), new TopicPolicy(HISTORY, new CompactionRules(86_400_000, FOR_EVER), List.of())));
+        world.await(cluster.operator
+                .admin()
+                .changeTopic(
+                        topic,
+                        new TopicPolicy(HISTORY, null, List.of()),
+                        new TopicPolicy(HISTORY, new CompactionRules(86_400_000, FOR_EVER), List.of())));
         pass(1);
 
         assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
@@ -110,17 +117,26 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         write("a=1", "a", "b=1");
         pass(60);
 
-        var asked = new FetchTopic().setTopic(PRICES).setPartitions(List.of(new FetchPartition().setFetchOffset(1).setPartitionMaxBytes(1 << 20)));
-        var answer = call(new FetchRequestData().setMinBytes(1).setMaxWaitMs(2_000).setTopics(List.of(asked)), 12, FetchResponseData.class);
+        var asked = new FetchTopic()
+                .setTopic(PRICES)
+                .setPartitions(List.of(new FetchPartition().setFetchOffset(1).setPartitionMaxBytes(1 << 20)));
+        var answer = call(
+                new FetchRequestData().setMinBytes(1).setMaxWaitMs(2_000).setTopics(List.of(asked)),
+                12,
+                FetchResponseData.class);
 
-        assertThat(answer.responses().get(0).partitions().get(0).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
+        assertThat(answer.responses().get(0).partitions().get(0).errorCode())
+                .as(ExpectedToFail.SYMPTOM)
+                .isNotZero();
     }
 
     private List<Errors> errors() {
-        return fetch(PRICES).topics().get(0).partitions().stream().map(each -> Errors.forCode(each.errorCode())).toList();
+        return fetch(PRICES).topics().get(0).partitions().stream()
+                .map(each -> Errors.forCode(each.errorCode()))
+                .toList();
     }
 
-private void startWith(@Nullable CompactionRules rules) {
+    private void startWith(@Nullable CompactionRules rules) {
         start(3, SHARDS, 4, 1);
         topic = world.await(cluster.operator
                 .admin()
@@ -134,7 +150,9 @@ private void startWith(@Nullable CompactionRules rules) {
         for (String record : records) {
             String[] parts = record.split("=", -1);
             var sent = new SimpleRecord(0, Utils.utf8(parts[0]), parts.length == 1 ? null : Utils.utf8(parts[1]));
-            assertThat(world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), topic.name(), 0, sent)).errorCode()).isZero();
+            assertThat(world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), topic.name(), 0, sent))
+                            .errorCode())
+                    .isZero();
         }
     }
 }
