@@ -241,7 +241,7 @@ final class SnapshotLivesTest extends Story {
         pass(3);
         assertThat(rest.get()).map(text).startsWith(others);
         pass(3 * RETENTION_SECONDS);
-        assertRefused(ErrorCode.CURSOR_EXPIRED, rest::get);
+        assertThatThrownBy(rest::get).hasMessageContaining("retention has removed later changes");
     }
 
     @Test
