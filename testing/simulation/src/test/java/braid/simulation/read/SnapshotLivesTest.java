@@ -16,7 +16,6 @@ import braid.client.Start;
 import braid.compaction.Compaction;
 import braid.config.NodeConfig.Policy;
 import braid.latest.ValueFile;
-import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
