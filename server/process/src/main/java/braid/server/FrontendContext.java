@@ -220,21 +220,25 @@ public final class FrontendContext {
         return keepingOf(table).keyFacts().allKeyedIn() != 0;
     }
 
-    /** Returns the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
-    public long timeOfCommitIn(Feed feed) {
-        return datesCommits && feed.isPinned() && keepingOf(feed).latest() ? loop().wallMicros() / 1000 : 0;
+    /** Gives the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
+    public CompletableFuture<Long> timeOfCommitIn(Feed feed) {
+        return datesCommits && feed.isPinned() && keepingOf(feed).latest() ? now() : CompletableFuture.completedFuture(0L);
     }
 
-    /** Returns whether a compacted topic may have given up a tombstone that was in its history at some millisecond. */
-    public boolean mayHaveForgottenSince(Feed feed, long millis) {
+    /** Finds out whether a compacted topic may have given up a tombstone that was in its history at some millisecond. */
+    public CompletableFuture<Boolean> mayHaveForgottenSince(Feed feed, long millis) {
         Keeping keeping = keepingOf(feed);
         CompactionRules rules = keeping.compaction();
-        return rules != null
-                && (loop().wallMicros() / 1000 - millis >= rules.tombstoneMillis()
-                        || Stamps.toMillis(keeping.changed()) >= millis);
+        return rules == null
+                ? CompletableFuture.completedFuture(false)
+                : now().thenApply(now -> now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
     }
 
-    private Keeping keepingOf(Feed feed) {
+    private CompletableFuture<Long> now() {
+        return atNode(() -> CompletableFuture.completedFuture(shared.node.context().clock().millis())).thenApplyAsync(millis -> millis, loop());
+    }
+
+private Keeping keepingOf(Feed feed) {
         Keeping known = kept.get(feed.id());
         return known == null ? Keeping.none(feed.id()) : known;
     }

@@ -86,10 +86,13 @@ public final class SkipGuard {
         if (offset <= 0
                 || stored.identity() != feed.identity()
                 || stored.reachedAt() == 0
-                || !call.context().mayHaveForgottenSince(feed, stored.reachedAt())) {
-            return completedFuture(offset);
-        }
-        Caller caller = call.caller();
+                ) { return completedFuture(offset); }
+    return call.context().mayHaveForgottenSince(feed, stored.reachedAt())
+            .thenCompose(may -> may ? requirePastForgotten(call.caller(), feed, stored) : completedFuture(offset));
+    }
+
+    private static CompletableFuture<Long> requirePastForgotten(Caller caller, Feed feed, KafkaOffset stored) {
+        long offset = stored.offset();
         return caller.outages
                 .either(
                         feed,
