@@ -222,7 +222,9 @@ public final class FrontendContext {
 
     /** Gives the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
     public CompletableFuture<Long> timeOfCommitIn(Feed feed) {
-        return datesCommits && feed.isPinned() && keepingOf(feed).latest() ? now() : CompletableFuture.completedFuture(0L);
+        return datesCommits && feed.isPinned() && keepingOf(feed).latest()
+                ? now()
+                : CompletableFuture.completedFuture(0L);
     }
 
     /** Finds out whether a compacted topic may have given up a tombstone that was in its history at some millisecond. */
@@ -231,14 +233,17 @@ public final class FrontendContext {
         CompactionRules rules = keeping.compaction();
         return rules == null
                 ? CompletableFuture.completedFuture(false)
-                : now().thenApply(now -> now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
+                : now().thenApply(now ->
+                        now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
     }
 
     private CompletableFuture<Long> now() {
-        return atNode(() -> CompletableFuture.completedFuture(shared.node.context().clock().millis())).thenApplyAsync(millis -> millis, loop());
+        return atNode(() -> CompletableFuture.completedFuture(
+                        shared.node.context().clock().millis()))
+                .thenApplyAsync(millis -> millis, loop());
     }
 
-private Keeping keepingOf(Feed feed) {
+    private Keeping keepingOf(Feed feed) {
         Keeping known = kept.get(feed.id());
         return known == null ? Keeping.none(feed.id()) : known;
     }

@@ -171,8 +171,11 @@ public final class Commits {
                         name.partition(),
                         () -> call.connection().claims.toCommit(call, feed, name, asked),
                         () -> outage.requireReached(feed, name.partition(), asked))
-                .thenCompose(offset -> call.context().timeOfCommitIn(feed)
-    .thenApply(new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity())::withReachedAt))
+                .thenCompose(offset -> call.context()
+                        .timeOfCommitIn(feed)
+                        .thenApply(
+                                new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity())
+                                        ::withReachedAt))
                 .exceptionallyCompose(
                         failure -> asked > 0 && isMember(call) && Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)
                                 ? beyondTheEnd(

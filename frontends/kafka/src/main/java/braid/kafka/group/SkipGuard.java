@@ -83,12 +83,12 @@ public final class SkipGuard {
      */
     static CompletableFuture<Long> checkTombstones(Call<?> call, Feed feed, KafkaOffset stored) {
         long offset = stored.offset();
-        if (offset <= 0
-                || stored.identity() != feed.identity()
-                || stored.reachedAt() == 0
-                ) { return completedFuture(offset); }
-    return call.context().mayHaveForgottenSince(feed, stored.reachedAt())
-            .thenCompose(may -> may ? requirePastForgotten(call.caller(), feed, stored) : completedFuture(offset));
+        if (offset <= 0 || stored.identity() != feed.identity() || stored.reachedAt() == 0) {
+            return completedFuture(offset);
+        }
+        return call.context()
+                .mayHaveForgottenSince(feed, stored.reachedAt())
+                .thenCompose(may -> may ? requirePastForgotten(call.caller(), feed, stored) : completedFuture(offset));
     }
 
     private static CompletableFuture<Long> requirePastForgotten(Caller caller, Feed feed, KafkaOffset stored) {
