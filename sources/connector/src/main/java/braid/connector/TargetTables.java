@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The tables that a source writes to. They are made as they are needed, and keep their latest values. */
 final class TargetTables {
@@ -26,6 +27,10 @@ final class TargetTables {
     long identityOf(String name) {
         Feed table = known.get(name);
         return table == null ? 0 : table.identity();
+    }
+
+    Stream<String> names() {
+        return known.values().stream().filter(Feed::isTable).map(Feed::name);
     }
 
     /** Another source may be making the same table, or an earlier run may have ended half way. */
