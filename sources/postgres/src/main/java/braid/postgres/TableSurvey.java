@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +70,12 @@ final class TableSurvey {
             LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indisprimary
             LEFT JOIN pg_publication p ON p.pubname = ?
             LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
-            WHERE c.relkind = 'r' AND c.oid = ANY (?::oid[]) ORDER BY id""";
+            WHERE c.relkind = 'r'""";
+
+    private static final String OF_MANY = DEFINITIONS + " AND c.oid = ANY (?::oid[]) ORDER BY id";
+
+    /** Runs for each chunk. With an array for a parameter, the server would plan it anew each time. */
+    private static final String OF_ONE = DEFINITIONS + " AND c.oid = ?";
 
     /**
      * One table.
@@ -139,7 +143,7 @@ final class TableSurvey {
                 selectedInPart.add(table.top);
             }
         }
-        List<Finding> findings = find(wanted);
+        List<Finding> findings = find(OF_MANY, Database.arrayOf(wanted));
         database.connection().setAutoCommit(true);
         return new Result(findings, snapshot, selectedInPart, database.majorVersion() >= SENDS_ATTACHED_SINCE);
     }
@@ -156,7 +160,7 @@ final class TableSurvey {
 
     /** Finds a table whether or not it is selected. */
     Optional<Finding> find(long oid) throws SQLException {
-        return find(List.of(oid)).stream().findFirst();
+        return find(OF_ONE, oid).stream().findFirst();
     }
 
     boolean isCurrent(Table table) throws SQLException {
@@ -170,10 +174,10 @@ final class TableSurvey {
         database.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
     }
 
-    private List<Finding> find(Collection<Long> oids) throws SQLException {
+    private List<Finding> find(String sql, Object which) throws SQLException {
         TypeStamps types = new TypeStamps(database);
         return database.rowsInPages(
-                DEFINITIONS_PER_PAGE, DEFINITIONS, row -> read(row, types), source.slot(), Database.arrayOf(oids));
+                DEFINITIONS_PER_PAGE, sql, row -> read(row, types), source.slot(), which);
     }
 
     private Finding read(ResultSet row, TypeStamps types) throws SQLException {
