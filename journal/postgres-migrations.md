@@ -45,6 +45,18 @@ Each partition stays listed too, so taking the root out costs no copy. The price
 `EXPLAIN DELETE` would ask PostgreSQL itself, but needs the right to delete and a lock on each table. A rule over the catalog takes neither, and so runs twice a second. It cannot act before the migration has committed, or while Braid is down.
 Setting `REPLICA IDENTITY FULL` on every table would close that window, but alters the user's tables and multiplies their log.
 
+## Cost
+
+Rough figures from a crowded machine, on PostgreSQL 15, into a sink that only counts. The runs alternated.
+
+| | Before | After |
+| --- | --- | --- |
+| An update of 500,000 rows in two partitions, in thousands a second, nine runs | 274 to 470, median 378 | 150 to 467, median 343 |
+| Their first copy, three runs | 153, 158, 177 | 111, 140, 159 |
+| The check before each chunk | 0.8 ms | 3.5 ms in those runs, and 1.5 ms once the server could keep its plan |
+| A survey of 2,000 partitions, every 3 s | 240 ms | 360 ms |
+| The look for broken writes among them, twice a second | | 30 ms |
+
 ## What was left
 
 - **`regclass` values** change when their table is renamed. A stamp over all tables' names would copy every table with such a column at each `CREATE TABLE`.

@@ -7,7 +7,6 @@ import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.SourceStatus;
 import braid.protocol.SourceProtocol.SourceTable;
-import braid.protocol.SourceProtocol.TableState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -55,14 +54,12 @@ final class SourceDoctor {
                     held.strip(),
                     "End the database's oldest open transaction, and watch its disk.");
         }
-        List<SourceTable> suspended = progress.tables().stream()
-                .filter(table -> table.state() == TableState.SUSPENDED)
-                .toList();
+        List<SourceTable> suspended = progress.troubled();
         if (!suspended.isEmpty()) {
             add(
                     Severity.WARNING,
                     Ailment.SOURCE_TABLE_SUSPENDED,
-                    "It leaves out the changes of %s. %s"
+                    "It leaves out changes or rows of %s. %s"
                             .formatted(
                                     Phrases.named(
                                             "table",

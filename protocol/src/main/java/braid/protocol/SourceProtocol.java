@@ -134,6 +134,11 @@ public final class SourceProtocol implements Vocabulary.Protocol {
         public long count(TableState wanted) {
             return tables.stream().filter(table -> table.state == wanted).count();
         }
+
+        /** Returns the tables that are suspended, or whose copy keeps failing. */
+        public List<SourceTable> troubled() {
+            return tables.stream().filter(table -> !table.problem.isEmpty()).toList();
+        }
     }
 
     @Tag(1571)

@@ -180,7 +180,7 @@ final class Exposition {
                 "source_suspended_tables",
                 sources,
                 name,
-                source -> source.progress().count(TableState.SUSPENDED));
+                source -> source.progress().troubled().size());
         gauges(
                 "source_copying_tables",
                 sources,

@@ -53,6 +53,21 @@ final class SourceTablesTest extends SourceFixture {
     }
 
     @Test
+    void theDoctorTellsOfACopyThatKeepsFailingUntilItIsNoLongerNeeded() throws Exception {
+        postgres.execute("""
+                create schema closed; create type closed.region as enum ('eu');
+                create table a (region closed.region, id int, primary key (region, id)); alter table a owner to app;
+                insert into a select 'eu', generate_series(1, 2500)""");
+        add().succeeded();
+
+        await("the finding", () -> shell.run("doctor", "--json").out().contains("permission denied for schema closed"));
+        sql("truncate a");
+
+        await("its end", () -> status().progress().troubled().isEmpty());
+        awaitEqual("a");
+    }
+
+    @Test
     void noProgressRecordVouchesForATableBetweenItsMigrationsNewsAndItsCopy() throws Exception {
         sql("create table orders (id int primary key); insert into orders values (1)");
         add().succeeded();

@@ -182,6 +182,7 @@ final class CapturedTables {
         }
         output.onPublished(heardFromNow);
         doubts.onSurveyed(survey.snapshot(), review.foundOids(), nowCaptured.keySet(), nowSuspended.keySet());
+        doubts.keepFailuresOf(id -> copier.copies().containsKey(id) || copier.rereads().containsKey(id));
         everSurveyed = true;
         checked.clear();
         if (nowCaptured.equals(tables) && nowSuspended.equals(suspended)) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Gathers a session's {@link Doubts}, and holds each against the surveys until one settles it. */
 final class DoubtTracker {
@@ -104,6 +105,11 @@ final class DoubtTracker {
         failedCopies.remove(table.id());
     }
 
+    /** A truncation or a suspension ends a table's copy, and its failure with it. */
+    void keepFailuresOf(Predicate<String> hasWork) {
+        failedCopies.keySet().removeIf(hasWork.negate());
+    }
+
     /** Forgets what a survey with this snapshot has accounted for, and the tables that are no longer captured. */
     void onSurveyed(Snapshot snapshot, Set<Long> found, Set<String> captured, Set<String> suspended) {
         lastWriters.values().removeIf(snapshot::sees);
@@ -113,6 +119,5 @@ final class DoubtTracker {
                         || snapshot.sees(skip.getValue().xid()));
         layouts.keySet().retainAll(captured);
         relabelled.keySet().retainAll(captured);
-        failedCopies.keySet().retainAll(captured);
     }
 }
