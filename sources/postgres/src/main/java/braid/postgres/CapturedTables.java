@@ -182,7 +182,8 @@ final class CapturedTables {
         }
         output.onPublished(heardFromNow);
         doubts.onSurveyed(survey.snapshot(), review.foundOids(), nowCaptured.keySet(), nowSuspended.keySet());
-        doubts.keepFailuresOf(id -> copier.copies().containsKey(id) || copier.rereads().containsKey(id));
+        doubts.keepFailuresOf(
+                id -> copier.copies().containsKey(id) || copier.rereads().containsKey(id));
         everSurveyed = true;
         checked.clear();
         if (nowCaptured.equals(tables) && nowSuspended.equals(suspended)) {

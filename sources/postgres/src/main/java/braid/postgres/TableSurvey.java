@@ -176,8 +176,7 @@ final class TableSurvey {
 
     private List<Finding> find(String sql, Object which) throws SQLException {
         TypeStamps types = new TypeStamps(database);
-        return database.rowsInPages(
-                DEFINITIONS_PER_PAGE, sql, row -> read(row, types), source.slot(), which);
+        return database.rowsInPages(DEFINITIONS_PER_PAGE, sql, row -> read(row, types), source.slot(), which);
     }
 
     private Finding read(ResultSet row, TypeStamps types) throws SQLException {
