@@ -3,6 +3,8 @@ package braid.group;
 import braid.catalog.ByFeed;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.group.CoordinatorProtocol.RequireRoomForStreams;
+import braid.link.LinkProtocol.Done;
 import braid.model.Feed;
 import braid.model.ShardMap;
 import braid.peer.NodeContext;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,10 @@ final class Coordinators implements Shards.Observer {
 
     void start() {
         shards.observe(room);
+        context.dispatcher().serve(RequireRoomForStreams.class, (link, resize) -> {
+            ResizeForecast.requireRoom(resize, shards);
+            return CompletableFuture.completedFuture(new Done());
+        });
         shards.observe(this);
         Catalog catalog = context.catalog();
         catalog.onFeedChange(feed -> {
