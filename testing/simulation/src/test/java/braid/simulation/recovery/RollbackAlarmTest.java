@@ -8,8 +8,10 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import braid.testing.SimDisk;
@@ -80,6 +82,16 @@ final class RollbackAlarmTest extends Story {
         return changes.get(changes.size() - 1).cursor();
     }
 
+    @ExpectedToFail
+    void aCursorThatAReaderHasMadeUpRaisesNoAlarm() {
+        Cursor real = writeAndRead();
+        Lineage madeUp = real.lineage().withEpoch(real.lineage().leaderEpoch() + 1);
+
+        assertIsRefused(new Cursor(real.feedIdentity(), real.stream(), real.position(), madeUp));
+
+        assertThat(isAlarmed()).as(ExpectedToFail.SYMPTOM).isFalse();
+    }
+
     private void assertIsRefused(Cursor cursor) {
         assertRefused(
                 ErrorCode.CURSOR_UNSAFE,
@@ -88,8 +100,15 @@ final class RollbackAlarmTest extends Story {
 
     private boolean isAlarmed() {
         pass(5);
-        return world.await(client().call(new Diagnose())).findings().stream()
+        boolean isFound = world.await(client().call(new Diagnose())).findings().stream()
                 .anyMatch(finding -> finding.ailment() == Ailment.ROLLED_BACK);
+        assertThat(sum(node -> node.isRunning()
+                                ? node.node().context().counters().valueOf("rolled_back")
+                                : 0)
+                        > 0)
+                .as("the gauge on which the alert fires")
+                .isEqualTo(isFound);
+        return isFound;
     }
 
     private BraidClient client() {
