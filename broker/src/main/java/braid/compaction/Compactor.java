@@ -8,6 +8,7 @@ import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.compaction.CompactionProtocol.ReadImportState;
+import braid.compaction.CompactionProtocol.RecallKeeping;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.compaction.TableValues.Gap;
@@ -205,13 +206,17 @@ final class Compactor {
         incomplete.remove(values);
         Gap gap = values.unacceptedGap(context.catalog());
         // A topic's own retention is no trouble, unless somebody wants its snapshots.
-        if (gap != null && (gap.isLoss() || !values.expire(context.catalog()))) {
+        if (gap != null
+                && (gap.isLoss()
+                        || !(values.expire(context.catalog())
+                                || Keeping.of(context.catalog(), values.table()).bytesInForce() > 0))) {
             incomplete.add(values);
         }
         if (values.areDiscarded(context.catalog())) {
             start(values, Lane.FLUSH, () -> values.shard().update(values.toRemoveAll()));
             return;
         }
+        recallIfForgotten(values);
         RangeMove move = values.shard().span().endedFor();
         if (values.areKept(context.catalog())
                 && !values.reach(values.shard().logs().history().latest().openStart())) {
@@ -230,6 +235,22 @@ final class Compactor {
         }
         if (nextErasureAt.containsKey(values)) {
             due.add(values);
+        }
+    }
+
+    /** A recovery of the catalog can lose the request to keep the values. They would then stay for ever, and nobody could see them. */
+    private void recallIfForgotten(TableValues values) {
+        Catalog catalog = context.catalog();
+        TableValues.Listing listing = Keeping.of(catalog, values.table()).latest() ? null : values.listing();
+        if (listing != null
+                && !listing.isReleased()
+                && catalog.table(values.table()) != null
+                && Keeping.hasAllFields(catalog)) {
+            Futures.whenDone(
+                    context.loop(),
+                    context.leaders().call(new RecallKeeping(values.table(), listing.discarded())),
+                    done -> {},
+                    refusal -> due.add(values));
         }
     }
 

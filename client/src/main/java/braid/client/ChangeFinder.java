@@ -1,10 +1,16 @@
 package braid.client;
 
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.PartitionIds;
+import braid.model.Piece;
 import braid.model.Position;
+import braid.model.Run;
+import braid.protocol.CompactedProtocol.ReadCompacted;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -58,6 +64,33 @@ final class ChangeFinder {
             reader.onReady(finder::look);
             return client.inTime(finder.found, "The change cannot be read now.")
                     .whenComplete((change, failure) -> reader.close());
+        });
+    }
+
+    /** Gives the first record after a position among those that only a compacted topic's latest values have, or null. */
+    static CompletableFuture<@Nullable Change> compacted(BraidClient client, Feed topic, int partition, long position) {
+        return client.call(new ReadCompacted(topic.id(), partition, position)).thenCompose(page -> {
+            if (page.pieces().isEmpty()) {
+                return page.isLast()
+                        ? CompletableFuture.completedFuture(null)
+                        : compacted(client, topic, partition, page.reached());
+            }
+            Run row = Piece.runsOf(page.pieces()).get(0);
+            ChangeFormat bytes = new ChangeFormat();
+            bytes.read(row.changes().reader());
+            Position at = new Position(row.stamp(), row.partition(), row.firstSequence());
+            return CompletableFuture.completedFuture(new Change(
+                    topic.name(),
+                    partition,
+                    at.sequence(),
+                    at.stamp(),
+                    bytes.key(),
+                    bytes.value(),
+                    bytes.headers(),
+                    new Cursor(topic.identity(), partition, at, page.recoveries()).withFirstLayout(true),
+                    true,
+                    bytes.hasTimestamp() ? Instant.ofEpochMilli(bytes.timestamp()) : null,
+                    page.dates().timeOf(at.stamp())));
         });
     }
 
