@@ -754,6 +754,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param isStart whether the coordinator stored it as the place where a member began, and nobody committed it
      * @param earlierEnd the partition's end when the offset was committed, if it lay beyond that
      * @param undoesSkips whether it is known to be no repeated commit of a consumer that is stuck at a skipped record
+     * @param reachedAt in a pinned table that keeps its latest values, the millisecond at which it was first committed; or 0
      */
     public record KafkaOffset(
             String feed,
@@ -764,7 +765,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             long uncheckedAt,
             boolean isStart,
             @Nullable Long earlierEnd,
-            boolean undoesSkips) {
+            boolean undoesSkips,
+            @Since(9) long reachedAt) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
@@ -779,7 +781,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                 long identity,
                 long uncheckedAt,
                 boolean isStart) {
-            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null, false);
+            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null, false, 0);
         }
 
         public static KafkaOffset start(String feed, int stream, long offset, long identity) {
@@ -792,16 +794,23 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset beyond(long end) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, uncheckedAt, isStart, end, undoesSkips, reachedAt);
         }
 
         public KafkaOffset inFeed(long other) {
             return new KafkaOffset(
-                    feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips);
+                    feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd, undoesSkips, reachedAt);
         }
 
         public KafkaOffset undoingSkips() {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, true, reachedAt);
+        }
+
+        public KafkaOffset withReachedAt(long millis) {
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, uncheckedAt, isStart, earlierEnd, undoesSkips, millis);
         }
 
         public boolean isProgress() {
@@ -809,7 +818,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset withUncheckedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips);
+            return new KafkaOffset(
+                    feed, stream, offset, metadata, identity, millis, isStart, earlierEnd, undoesSkips, reachedAt);
         }
     }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells consumers and tools a group's offsets, and where it has none, its {@link StartOffsets}. */
 final class OffsetFetches {
+    /** Gives the offset at which a consumer is to start, or refuses it. */
+    private interface Check extends BiFunction<Feed, OffsetFetchResponsePartition, CompletableFuture<Long>> {}
+
     private OffsetFetches() {}
 
     /** Reads the record itself, since a frontend's memory may be out of date without its knowing. */
@@ -89,11 +93,14 @@ final class OffsetFetches {
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
         // A tool that only looks at the group, or is about to move it, must get the offsets that a member is refused.
-        boolean isGuarded = !record.members().isEmpty()
-                && last.seats().stream()
-                        .map(Generation.Seat::profile)
-                        .anyMatch(member -> member.isGuarded()
-                                && member.clientId().equals(call.head().clientId()));
+        List<Member.Profile> namesakes = last.seats().stream()
+                .map(Generation.Seat::profile)
+                .filter(member -> !record.members().isEmpty()
+                        && member.clientId().equals(call.head().clientId()))
+                .toList();
+        boolean isGuarded = namesakes.stream().anyMatch(Member.Profile::isGuarded);
+        boolean isConsumer = call.request().topics() != null
+                && (!namesakes.isEmpty() || last.outsiders().contains(StoppedReaders.consumerOf(call)));
         asked.forEach((topic, partitions) -> topics.add(answer(
                         call,
                         topic,
@@ -104,7 +111,16 @@ final class OffsetFetches {
                         ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
                         record,
                         isGuarded)
-                .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
+                .thenCompose(found -> isGuarded
+                        ? refuseIfGone(
+                                call,
+                                found,
+                                (feed, start) -> SkipGuard.checkStart(
+                                        call.caller(), feed, start.partitionIndex(), start.committedOffset()))
+                        : completedFuture(found))
+                .thenCompose(found -> isConsumer
+                        ? refuseIfPastTombstones(call, found, stored.getOrDefault(topic, Map.of()))
+                        : completedFuture(found))));
         return Futures.all(topics)
                 .thenCombine(
                         noteOutsider(call, record, last), (all, noted) -> new OffsetFetchResponseData().setTopics(all));
@@ -130,16 +146,29 @@ final class OffsetFetches {
         return noted.exceptionally(refused -> null);
     }
 
+    private static CompletableFuture<OffsetFetchResponseTopic> refuseIfPastTombstones(
+            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic, Map<Integer, KafkaOffset> stored) {
+        if (stored.values().stream().allMatch(offset -> offset.reachedAt() == 0)) {
+            return completedFuture(topic);
+        }
+        return refuseIfGone(call, topic, (feed, start) -> {
+            KafkaOffset own = stored.get(start.partitionIndex());
+            return own == null
+                    ? completedFuture(start.committedOffset())
+                    : SkipGuard.checkTombstones(call, feed, own).thenApply(kept -> start.committedOffset());
+        });
+    }
+
     private static CompletableFuture<OffsetFetchResponseTopic> refuseIfGone(
-            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic) {
+            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic, Check check) {
         return Futures.all(topic.partitions().stream()
-                        .map(start -> refuseIfGone(call, topic.name(), start))
+                        .map(start -> refuseIfGone(call, topic.name(), start, check))
                         .toList())
                 .thenApply(topic::setPartitions);
     }
 
     private static CompletableFuture<OffsetFetchResponsePartition> refuseIfGone(
-            Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start) {
+            Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start, Check check) {
         if (start.errorCode() != Errors.NONE.code()) {
             return completedFuture(start);
         }
@@ -147,8 +176,7 @@ final class OffsetFetches {
         return KafkaErrors.orElse(
                 call.caller()
                         .topic(topic)
-                        .thenCompose(
-                                feed -> SkipGuard.checkStart(call.caller(), feed, partition, start.committedOffset()))
+                        .thenCompose(feed -> check.apply(feed, start))
                         .thenApply(start::setCommittedOffset),
                 why -> {
                     if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {
