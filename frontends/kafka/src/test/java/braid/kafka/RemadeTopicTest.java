@@ -89,6 +89,22 @@ class RemadeTopicTest extends ClusterFixture {
         }
     }
 
+    @Test
+    void aGroupsOffsetsAreListedWithoutThoseOfDeletedTopics() throws Exception {
+        TopicPartition kept = new TopicPartition("kept", 0);
+        cluster.createTable("kept", 1);
+        cluster.createTable("deleted", 1);
+        try (var admin = cluster.admin()) {
+            var start = new OffsetAndMetadata(0);
+            admin.alterConsumerGroupOffsets("billing", Map.of(kept, start, new TopicPartition("deleted", 0), start)).all().get();
+
+            drop("deleted");
+
+            assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+                    .containsOnlyKeys(kept);
+        }
+    }
+
     private static Errors send(Wire wire, long producer, int sequence) throws IOException {
         Errors answer;
         do {

@@ -232,7 +232,7 @@ public final class Commits {
                     if (stored.mayBeALostOne()) {
                         List<String> topics =
                                 offsets.stream().map(KafkaOffset::feed).toList();
-                        return StopCheck.ticketUnlessStopped(call.caller(), request.groupId(), topics)
+                        return StopCheck.ticketUnlessStopped(call, request.groupId(), topics)
                                 .thenApply(acceptedSince -> Outcome.forAll(Errors.NOT_COORDINATOR));
                     }
                     Errors error = stored.group.mayCommit(

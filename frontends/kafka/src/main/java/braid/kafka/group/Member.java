@@ -77,6 +77,8 @@ final class Member {
 
     long heardAt;
 
+    final UncommittedStarts uncommittedStarts = new UncommittedStarts();
+
     /** When its offsets were last {@linkplain StoredGroup#watchOffsets checked}. */
     long checkedAt;
 

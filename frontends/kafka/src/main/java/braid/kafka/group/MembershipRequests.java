@@ -122,7 +122,7 @@ public final class MembershipRequests {
             Function<BraidException, R> refuse) {
         CompletableFuture<StampBarrier> line = call.caller().client.call(new DrawLine());
         return KafkaErrors.orElse(
-                StopCheck.ticketUnlessStopped(call.caller(), group, topics)
+                StopCheck.ticketUnlessStopped(call, group, topics)
                         .thenCompose(going -> line)
                         .thenCompose(goOn),
                 why -> {

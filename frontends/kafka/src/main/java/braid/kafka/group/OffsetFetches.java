@@ -49,8 +49,7 @@ final class OffsetFetches {
         String group = call.request().groupId();
         return KafkaErrors.orElse(
                 ticketFor(call)
-                        .thenCompose(ticket -> call.caller()
-                                .client
+                        .thenCompose(ticket -> call.groupReader()
                                 .call(new ReadKafkaGroup(group))
                                 .thenCompose(record -> answer(call, record, ticket))),
                 why -> why.isRetryable() && call.version() >= 7 && !call.isFromJava()
@@ -122,8 +121,23 @@ final class OffsetFetches {
                         ? refuseIfPastTombstones(call, found, stored.getOrDefault(topic, Map.of()))
                         : completedFuture(found))));
         return Futures.all(topics)
+                .thenCompose(all -> call.request().topics() == null ? withoutDropped(call, all) : completedFuture(all))
                 .thenCombine(
                         noteOutsider(call, record, last), (all, noted) -> new OffsetFetchResponseData().setTopics(all));
+    }
+
+    /** Tools ask for the ends of all that is listed, and fail on a partition that is gone. Its offset stays stored. */
+    private static CompletableFuture<List<OffsetFetchResponseTopic>> withoutDropped(
+            Call<OffsetFetchRequestData> call, List<OffsetFetchResponseTopic> listed) {
+        return Futures.all(listed.stream()
+                        .map(topic -> KafkaErrors.orElse(
+                                        call.caller().topic(topic.name()).thenApply(Topics::partitionsOf),
+                                        why -> why.code() == ErrorCode.NOT_FOUND ? 0 : Integer.MAX_VALUE)
+                                .thenApply(count -> topic.setPartitions(topic.partitions().stream()
+                                        .filter(each -> each.partitionIndex() < count)
+                                        .toList())))
+                        .toList())
+                .thenApply(all -> all.stream().filter(topic -> !topic.partitions().isEmpty()).toList());
     }
 
     /** A consumer that assigns reads before its first commit, and {@link StoppedReaders} must know it by then. */
@@ -201,9 +215,9 @@ final class OffsetFetches {
     private static CompletableFuture<GroupTicket> ticketFor(Call<OffsetFetchRequestData> call) {
         OffsetFetchRequestData request = call.request();
         return request.topics() == null
-                ? call.caller().client.call(new GetGroupTicket(request.groupId()))
+                ? call.groupReader().call(new GetGroupTicket(request.groupId()))
                 : StopCheck.ticketUnlessStopped(
-                                call.caller(),
+                                call,
                                 request.groupId(),
                                 request.topics().stream()
                                         .map(topic -> topic.name())

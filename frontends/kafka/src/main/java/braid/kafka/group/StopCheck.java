@@ -2,6 +2,7 @@ package braid.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.kafka.connection.Call;
 import braid.kafka.connection.Caller;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -25,13 +26,13 @@ final class StopCheck {
      * Fails with {@code CURSOR_UNSAFE} for such a group. One that may have been lost is made first, so
      * that an operator finds it, and it remembers that it may have lost offsets in these topics.
      */
-    static CompletableFuture<GroupTicket> ticketUnlessStopped(Caller caller, String group, List<String> topics) {
-        return caller.client.call(new GetGroupTicket(group)).thenCompose(ticket -> {
+    static CompletableFuture<GroupTicket> ticketUnlessStopped(Call<?> call, String group, List<String> topics) {
+        return call.groupReader().call(new GetGroupTicket(group)).thenCompose(ticket -> {
             if (!ticket.stopsKafkaGroup()) {
                 return completedFuture(ticket);
             }
             CompletableFuture<?> noted =
-                    ticket.mayBeOfALostGroup() ? noteLoss(caller, group, topics, ticket) : completedFuture(null);
+                    ticket.mayBeOfALostGroup() ? noteLoss(call.caller(), group, topics, ticket) : completedFuture(null);
             return noted.thenCompose(done -> Futures.refused(
                     ErrorCode.CURSOR_UNSAFE,
                     "Group '" + group

@@ -197,7 +197,14 @@ public final class StoredGroup {
      */
     void watchOffsets(Call<?> call, String memberId) {
         Member member = group.guarded(memberId).orElse(null);
-        if (member == null || member.profile.isKafkaGo() || loop.nowMicros() - member.checkedAt < CHECK_MICROS) {
+        if (member == null) {
+            return;
+        }
+        member.uncommittedStarts.onHeartbeat(call, member.joined, () -> group.partitionsOf(member).stream()
+                .map(each -> new TopicPartition(each.feed(), each.stream()))
+                .filter(each -> !offsets.containsKey(each))
+                .toList());
+        if (member.profile.isKafkaGo() || loop.nowMicros() - member.checkedAt < CHECK_MICROS) {
             return;
         }
         member.checkedAt = loop.nowMicros();
@@ -210,7 +217,8 @@ public final class StoredGroup {
     /** Returns whether a guarded member would commit past records that are gone. A step of one passes none. */
     CompletableFuture<Boolean> wouldSkip(Call<?> call, String memberId, KafkaOffset next) {
         return group.guarded(memberId)
-                .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream()))
+                .flatMap(member -> offsetIn(Commits.partitionOf(next))
+                        .or(() -> member.uncommittedStarts.in(Commits.partitionOf(next)))
                         .filter(last -> next.offset() - last.offset() > 1)
                         .map(last -> rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST)))
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
@@ -219,6 +227,9 @@ public final class StoredGroup {
     private CompletableFuture<Boolean> rebalanceIfAnyIsGone(
             Call<?> call, Member member, List<KafkaOffset> stored, Goal goal) {
         return SkipGuard.isAnyGone(call, name, member.joined, stored, goal).thenApply(isGone -> {
+            if (isGone && !stored.stream().map(Commits::partitionOf).allMatch(offsets::containsKey)) {
+                var unused = keep(stored.stream().filter(start -> !offsets.containsKey(Commits.partitionOf(start))).toList());
+            }
             if (isGone && failure == null && group.phase() == Group.Phase.STABLE) {
                 group.rebalance();
             }

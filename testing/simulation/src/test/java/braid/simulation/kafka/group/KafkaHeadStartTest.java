@@ -3,6 +3,12 @@ package braid.simulation.kafka.group;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.simulation.SimCluster.Plan;
@@ -157,6 +163,61 @@ final class KafkaHeadStartTest extends Story {
 
         assertThat(heartbeats()).contains(Errors.REBALANCE_IN_PROGRESS);
         assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    @Test
+    void memberThatHasBegunAtTheBeginningMayNotSkipWithItsFirstCommit() {
+        beginWithoutACommit(0);
+
+        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+        pass(1);
+        assertThat(world.await(cluster.operator.call(new ReadKafkaGroup(GROUP))).offsets())
+                .extracting(KafkaOffset::offset)
+                .as("where its next member gets the error")
+                .containsExactly(0L);
+    }
+
+    @Test
+    void memberThatHasBegunAtTheEndIsNotStoppedByTheExpiryOfOlderRecords() {
+        beginWithoutACommit(10);
+
+        assertThat(commit(12)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void memberThatHasBegunAtTheEndMayNotSkipLaterRecordsWithItsFirstCommit() {
+        beginWithoutACommit(10);
+        passWithHeartbeats();
+        save(2, i -> "key");
+        assertThat(earliest()).isEqualTo(12);
+
+        assertThat(commit(14)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    /** A new group fetches once, and commits nothing until the first ten records have expired and two more have come. */
+    private void beginWithoutACommit(long offset) {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        save(10, i -> "key");
+        pass(1);
+        join();
+        assertThat(earliest()).isZero();
+        var asked = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
+        var fetch = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(500)
+                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(asked))));
+        call(fetch, 10, FetchResponseData.class);
+        passWithHeartbeats();
+        save(2, i -> "key");
+        assertThat(earliest()).isEqualTo(10);
+    }
+
+    private void passWithHeartbeats() {
+        for (int second = 0; second < 60; second++) {
+            assertThat(heartbeat()).isEqualTo(Errors.NONE);
+        }
     }
 
     private int leader() {
