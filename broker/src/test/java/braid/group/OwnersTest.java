@@ -16,13 +16,15 @@ final class OwnersTest {
     private static final Token READER = Token.forEverything("search", "", Level.READ);
 
     @Test
-    void aGroupFromBeforeTokensIsWorkedByAnyReaderButManagedOnlyByAnAdmin() {
+    void aGroupFromBeforeTokensIsOnlyForItsNamesakeAndForAdmins() {
         GroupRecord old = GroupRecord.ofKafka("", KafkaGroup.NONE);
         DropGroup drop = new DropGroup("old", false, GroupTicket.NONE);
 
-        assertThatCode(() -> new GroupAuthorizer(READER, new ReadKafkaGroup("old")).check(old))
+        assertThatCode(() -> new GroupAuthorizer(READER, new ReadKafkaGroup("search")).check(old))
                 .doesNotThrowAnyException();
+        assertThatThrownBy(() -> new GroupAuthorizer(READER, new ReadKafkaGroup("old")).check(old))
+                .hasMessageContaining("has no owner");
         assertThatCode(() -> new GroupAuthorizer(ADMIN, drop).check(old)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> new GroupAuthorizer(READER, drop).check(old)).hasMessageContaining("--admin '*'");
+        assertThatThrownBy(() -> new GroupAuthorizer(READER, drop).check(old)).hasMessageContaining("has no owner");
     }
 }
