@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of a run. Its threads tell it, and the node's loop asks. */
@@ -29,6 +30,7 @@ final class RunStatus {
     private final long startedMillis = System.currentTimeMillis();
     private SourceState state = SourceState.STARTING;
     private String problem = "";
+    private Set<String> unswept = Set.of();
     private @Nullable Capture capture;
     private @Nullable Checkpoint checkpoint;
     private long savedAtNanos = System.nanoTime() - SLOT_LOOKS_APART.toNanos();
@@ -56,7 +58,8 @@ final class RunStatus {
         capture = started;
     }
 
-    synchronized void onSaved(Checkpoint saved) {
+    synchronized void onSaved(Checkpoint saved, Set<String> withLeftovers) {
+        unswept = withLeftovers;
         checkpoint = saved;
         if (capture != null) {
             state = SourceState.RUNNING;
@@ -139,7 +142,9 @@ final class RunStatus {
     private List<SourceTable> tablesIn(Checkpoint latest) {
         List<SourceTable> tables = new ArrayList<>();
         for (Table table : latest.tables().values()) {
-            TableState how = latest.awaitsCopy(table) ? TableState.COPYING : TableState.LIVE;
+            TableState how = latest.awaitsCopy(table) || unswept.contains(TableNames.of(spec, table))
+                    ? TableState.COPYING
+                    : TableState.LIVE;
             String failure = latest.doubts().failedCopies().getOrDefault(table.id(), "");
             tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, failure));
         }
