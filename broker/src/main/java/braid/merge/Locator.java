@@ -1,5 +1,10 @@
 package braid.merge;
 
+import java.util.function.Predicate;
+import braid.link.LinkProtocol.Hello;
+import braid.catalog.OwedRows;
+import braid.catalog.Keeping;
+import braid.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -51,15 +56,29 @@ import org.jspecify.annotations.Nullable;
 public final class Locator {
     private final NodeContext context;
 
-    public Locator(NodeContext context) {
+    /** Takes a test of whether a client is a source, which looks through the tables that it is still filling. */
+    public Locator(NodeContext context, Predicate<Hello> isSource) {
         this.context = context;
         context.dispatcher().serve(Locate.class, (link, request) -> {
             context.leaders().requireRoom();
-            return locate(request);
+            return request.edge() == Edge.SNAPSHOT && !isSource.test(requireNonNull(link.remote()))
+                    ? requireAllRows(request.feed()).thenCompose(whole -> locate(request))
+                    : locate(request);
         });
     }
 
-    public CompletableFuture<Located> locate(Locate request) {
+    /** A source tells what it owes before it has a new table keep its values, so a copy of the catalog that has the one has the other. */
+    private CompletableFuture<Void> requireAllRows(int id) {
+        Catalog catalog = context.catalog();
+        return catalog.requireFeed(id).thenCompose(feed -> {
+            boolean areKept = feed.tables().stream()
+                    .allMatch(table -> Keeping.of(catalog, table.id()).latest());
+            return (areKept ? CompletableFuture.<Void>completedFuture(null) : catalog.refresh())
+                    .thenRun(() -> OwedRows.requireNone(catalog, feed));
+        });
+    }
+
+    private CompletableFuture<Located> locate(Locate request) {
         int recoveries = context.catalog().recoveries().size();
         return context.catalog()
                 .requireFeed(request.feed())

@@ -1,5 +1,8 @@
 package braid.merge;
 
+import braid.model.Table;
+import braid.model.PartitionIds;
+import braid.catalog.ProgressTable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -145,7 +148,11 @@ final class SnapshotSource implements PageSource {
                     .thenAccept(epoch ->
                             epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
         });
+        List<Integer> vouching = ProgressTable.vouchingAmong(feed.tables(), context.catalog()).stream()
+                .map(Table::id)
+                .toList();
         ranges.stream()
+                .filter(range -> !vouching.contains(PartitionIds.table(range.from)))
                 .filter(range -> position.isBefore(point, range.end, 0))
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);

@@ -1,5 +1,6 @@
 package braid.erasure;
 
+import braid.source.SourceTables;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
@@ -47,16 +48,20 @@ final class ErasureRequests {
     private static final int MOST_UNFINISHED = 1_000;
     private static final long PATIENCE_MICROS = 1_000_000;
 
+    private record Noted(Bytes key, long through) {}
+
     private final NodeContext context;
     private final Catalog catalog;
     private final Editor editor;
     private final Cleanups cleanups;
+    private final SourceTables sources;
 
     ErasureRequests(NodeContext context, Editor editor, Cleanups cleanups) {
         this.context = context;
         this.catalog = context.catalog();
         this.editor = editor;
         this.cleanups = cleanups;
+        this.sources = new SourceTables(context);
     }
 
     void start() {
@@ -84,59 +89,60 @@ final class ErasureRequests {
     private CompletableFuture<ErasurePlan> plan(PlanErasure asked) {
         Feed feed = table(asked.table(), asked.key());
         int recoveries = catalog.recoveries().size();
-        return context.leaders()
-                .acrossMoves(map -> Futures.all(holders(map, feed, asked.key()).stream()
+        return sources.spellingsOf(feed, asked.key()).thenCompose(keys -> context.leaders()
+                .acrossMoves(map -> Futures.all(holders(map, feed, keys).stream()
                         .map(range -> range.isOpen()
                                 ? context.leaders()
                                         .call(new Close(range.shard(), Stamps.NONE))
                                         .thenApply(end -> new ShardEnd(range.shard(), end.stamp()))
                                 : CompletableFuture.completedFuture(new ShardEnd(range.shard(), range.until())))
-                        .toList()))
+                        .toList())))
                 .thenApply(ends -> new ErasurePlan(feed.identity(), recoveries, ends));
     }
 
     private CompletableFuture<ErasureStatus> erase(Erase asked) {
         Feed feed = tableOf(asked);
         requireRoom();
+        return sources.spellingsOf(feed, asked.key())
+                .thenCompose(keys -> Futures.all(keys.stream()
+                        .map(key -> note(asked.plan(), feed, key).thenApply(through -> new Noted(key, through)))
+                        .toList()))
+                .thenCompose(noted -> editor.edit(draft -> {
+                            tableOf(asked);
+                            noted.forEach(each -> putOnRecord(draft, feed, each, asked.plan().recoveries()));
+                        })
+                        .thenCompose(done -> dropBuffers(
+                                new DropReadBuffers(
+                                        feed.id(), noted.stream().mapToLong(Noted::through).reduce(Stamps.NONE, Math::max)),
+                                catalog.members().stream().map(Schema.Member::node).toList(),
+                                Cleanup.allNodesKnow(context) ? ReadBuffers.LAYERS : 0)))
+                .thenApply(done -> statusOf(nameOf(feed, asked.key())));
+    }
+
+    /** Has the shards of a key log its erasure, and returns the highest stamp that is erased. */
+    private CompletableFuture<Long> note(ErasurePlan plan, Feed feed, Bytes key) {
         Table table = feed.tables().get(0);
-        KeyDigest digest = KeyDigest.of(asked.key());
-        int partition = table.pinned() ? ErasedKey.ANY_PARTITION : table.partitionOf(asked.key());
+        int partition = table.pinned() ? ErasedKey.ANY_PARTITION : table.partitionOf(key);
         Map<Integer, Long> ends = new HashMap<>();
-        asked.plan().ends().forEach(end -> ends.put(end.shard(), end.stamp()));
+        plan.ends().forEach(end -> ends.put(end.shard(), end.stamp()));
         List<NoteErasure> notes = new ArrayList<>();
-        for (ShardRange range : holders(catalog.shardMap(), feed, asked.key())) {
+        for (ShardRange range : holders(catalog.shardMap(), feed, List.of(key))) {
             Long end = ends.get(range.shard());
             if (end == null || end <= Stamps.NONE) {
                 throw outdated();
             }
             notes.add(new NoteErasure(
                     range.shard(),
-                    new ErasedKey(table.id(), partition, digest, end),
+                    new ErasedKey(table.id(), partition, KeyDigest.of(key), end),
                     range.isOpen(),
-                    asked.plan().recoveries()));
+                    plan.recoveries()));
         }
         long through = notes.stream().mapToLong(note -> note.key().through()).reduce(Stamps.NONE, Math::max);
         return Futures.all(
                         notes.stream().map(note -> context.leaders().call(note)).toList())
                 .exceptionallyCompose(error ->
                         CompletableFuture.failedFuture(Futures.isRefusal(error, ErrorCode.MOVED) ? outdated() : error))
-                .thenCompose(noted -> editor.edit(draft -> {
-                    tableOf(asked);
-                    putOnRecord(
-                            draft,
-                            new Erasure(
-                                    table.id(),
-                                    digest,
-                                    through,
-                                    asked.plan().recoveries(),
-                                    context.clock().millis(),
-                                    0));
-                }))
-                .thenCompose(done -> dropBuffers(
-                        new DropReadBuffers(table.id(), through),
-                        catalog.members().stream().map(Schema.Member::node).toList(),
-                        Cleanup.allNodesKnow(context) ? ReadBuffers.LAYERS : 0))
-                .thenApply(done -> statusOf(digest.nameIn(table.id())));
+                .thenApply(noted -> through);
     }
 
     /** A node that does not answer drops its buffers when it reads the erasure in the catalog. */
@@ -155,10 +161,13 @@ final class ErasureRequests {
                         drop, answered.stream().flatMap(List::stream).toList(), rounds - 1));
     }
 
-    private void putOnRecord(Draft draft, Erasure erasure) {
+    private void putOnRecord(Draft draft, Feed table, Noted noted, int recoveries) {
+        Erasure erasure = new Erasure(
+                table.id(), KeyDigest.of(noted.key), noted.through, recoveries, context.clock().millis(), 0);
         Erasure known = lastOf(erasure.name());
         if (known == null || known.recoveries() != erasure.recoveries() || known.through() < erasure.through()) {
             draft.put(Erasure.UNFINISHED, erasure.name(), erasure);
+            sources.onErased(draft, table, noted.key);
         }
     }
 
@@ -198,13 +207,13 @@ final class ErasureRequests {
         return KeyDigest.of(key).nameIn(table.id());
     }
 
-    /** Returns the shards that may have a change of a key, ended or not. */
-    private static List<ShardRange> holders(ShardMap map, Feed feed, Bytes key) {
+    /** Returns the shards that may have a change of some keys, ended or not. */
+    private static List<ShardRange> holders(ShardMap map, Feed feed, List<Bytes> keys) {
         Table table = feed.tables().get(0);
         return map.ranges().stream()
                 .filter(range -> table.pinned()
                         ? !table.partitionsIn(range.from(), range.to()).isEmpty()
-                        : range.has(table, table.partitionOf(key)))
+                        : keys.stream().anyMatch(key -> range.has(table, table.partitionOf(key))))
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package braid.node;
 
+import braid.source.SourceTables;
+import braid.source.Source;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -115,7 +117,7 @@ public final class Node {
         OutgoingSubscriptions outgoingSubscriptions =
                 new OutgoingSubscriptions(dispatcher, context.counters().tenants(), host);
         IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
-        new Locator(context);
+        new Locator(context, client -> Source.isClient(client, catalog));
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);
         new PrefixCounts(context, shards);
         Proxy proxy = new Proxy(context, router, shards);
@@ -141,6 +143,7 @@ public final class Node {
         readBuffers = Erasing.start(context, shards, control.editor(), erasedValues, subscriptions);
         access.manageWith(control.editor());
         sources = new SourceRuns(context);
+        new SourceTables(context).serve(control.editor());
         new SourceEditor(context, control.editor(), shards.writerNames, sources).start();
         monitor = Monitor.start(context, shards, catalog, control);
 

@@ -1,10 +1,12 @@
 package braid.source;
 
+import braid.wire.Since;
+import braid.wire.Bytes;
+import braid.catalog.OwedRows;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** What talks to databases for a node. It is called on the loop and never blocks. Its futures complete on any thread. */
 public interface Connector {
@@ -21,10 +23,29 @@ public interface Connector {
      * Begins to do what the source's record wishes, and tries until it is stopped.
      *
      * @param afterLoss whether the cluster has been restored or recovered by force since the source's beginning
-     * @param claim must succeed before each try. It takes a token's hash, and fails unless the record is still the
-     *     catalog's. Any thread may call it.
      */
-    Run start(Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim);
+    Run start(Source source, boolean afterLoss, Registry registry);
+
+    /** A run's way to the catalog. Any thread may call it. A request fails unless the source's record is still the catalog's. */
+    interface Registry {
+        /** Makes a token good. It must succeed before each try. */
+        CompletableFuture<?> claim(String tokenHash);
+
+        /** Does nothing while some node may be of release 0.7.0. */
+        CompletableFuture<?> note(TableNotes notes);
+
+        /** Returns the rows that the source owes, as far as this node has heard. */
+        List<OwedRows> owed();
+    }
+
+    /**
+     * News of a source's tables.
+     *
+     * @param progress the ids of those that get its progress records
+     * @param unfilled the ids of those whose first copy is about to begin
+     */
+    @Since(9)
+    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered) {}
 
     /** One node's work on one revision of a source. */
     interface Run {
@@ -32,6 +53,9 @@ public interface Connector {
 
         /** Completes once the request would survive a crash. */
         CompletableFuture<Void> backfill(List<String> tables);
+
+        /** Returns the keys that it gives the row which a key names, in a table of Braid's. {@code BUSY} while it is starting. */
+        List<Bytes> spellingsOf(String table, Bytes key);
 
         void stop();
     }

@@ -1,5 +1,6 @@
 package braid.source;
 
+import braid.link.LinkProtocol.Hello;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.model.BraidException;
@@ -88,6 +89,11 @@ public record Source(
                         ErrorCode.CONFLICT,
                         "The writer '%s' belongs to the source '%s', and ends with it. Choose another name."
                                 .formatted(name, owner.name()));
+    }
+
+    /** Returns whether a client is the present run of a source. */
+    public static boolean isClient(Hello client, Catalog catalog) {
+        return !client.token().isEmpty() && tokenWith(Token.hashOf(client.token()), catalog) != null;
     }
 
     public static boolean owns(Token token) {

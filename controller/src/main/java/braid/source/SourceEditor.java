@@ -225,7 +225,7 @@ public final class SourceEditor {
                     }
                     editor.orders().close(draft, subject(source.name()));
                     if (drop.leaveSlot()) {
-                        draft.remove(Source.KIND, source.name());
+                        SourceTables.removeSource(draft, catalog, source);
                         return List.<Source>of();
                     }
                     return List.of(revise(draft, source, source.beginning(), Wish.DROP));

@@ -1,5 +1,7 @@
 package braid.source;
 
+import braid.wire.Message;
+import braid.wire.Bytes;
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
@@ -11,7 +13,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes tell one another about sources. Tags 1590 to 1609, and 2110 to 2119. */
+/** What nodes tell one another about sources. Tags 1590 to 1609, 2110 to 2119, and 2302 to 2304. */
 public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#checkNew}. */
     @Tag(1590)
@@ -32,6 +34,25 @@ public final class SourceNodeProtocol implements Vocabulary.Protocol {
 
     @Tag(1593)
     record BackfillRun(String name, List<String> tables) implements Request<Done> {}
+
+    /** See {@link Connector.Run#spellingsOf}. */
+    @Since(9)
+    @Tag(2302)
+    record SpellKey(String name, long revision, String table, Bytes key) implements Request<Spellings> {}
+
+    @Since(9)
+    @Tag(2303)
+    record Spellings(List<Bytes> keys) implements Message {}
+
+    /** Changes what the catalog says of a source's tables, unless the source has had another revision since. */
+    @Since(9)
+    @Tag(2304)
+    record NoteTables(String name, long revision, Connector.TableNotes notes) implements ToShard<Done> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
 
     /** Makes a token good for a source's tables, unless the source has had another revision since. */
     @Tag(1594)

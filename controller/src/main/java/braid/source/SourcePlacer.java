@@ -85,7 +85,7 @@ final class SourcePlacer {
         int bad = isSilent || lacksDatabase ? badLooks.getOrDefault(source.revision(), 0) + 1 : 0;
         badLooks.put(source.revision(), bad);
         if (progress.state() == SourceState.DROPPED) {
-            editor.attempt(() -> editIfUnchanged(source, draft -> draft.remove(Source.KIND, source.name())));
+            editor.attempt(() -> editIfUnchanged(source, draft -> SourceTables.removeSource(draft, catalog, source)));
         } else if ((isSilent && bad >= SILENT_LOOKS) || !isFit(source.node())) {
             others(source).findFirst().ifPresent(node -> editor.attempt(() -> move(source, node)));
         } else if (lacksDatabase && bad % LOOKS_BETWEEN_PROBES == 0) {

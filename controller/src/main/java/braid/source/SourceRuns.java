@@ -1,5 +1,13 @@
 package braid.source;
 
+import braid.source.SourceNodeProtocol.Spellings;
+import braid.source.SourceNodeProtocol.SpellKey;
+import braid.source.SourceNodeProtocol.NoteTables;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import braid.link.Futures;
+import braid.catalog.OwedRows;
+import braid.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,15 +33,22 @@ import org.jspecify.annotations.Nullable;
 
 /** On every node: keeps one run going for each source that the catalog gives to this node. */
 public final class SourceRuns {
+    private static final long NOTE_MICROS = 30_000_000;
+
     private record Running(long revision, boolean afterLoss, Set<Integer> tables, Connector.Run run) {}
 
     private final NodeContext context;
     private final Map<String, Running> running = new TreeMap<>();
+    private final Map<String, OwedRows> owed = new ConcurrentHashMap<>();
     private @Nullable Connector connector;
 
     public SourceRuns(NodeContext context) {
         this.context = context;
-        context.catalog().onChange(this::follow);
+        Catalog catalog = context.catalog();
+        catalog.all(OwedRows.KIND, "").forEach(rows -> owed.put(rows.name(), rows));
+        catalog.onChange(OwedRows.KIND, name -> owed.compute(name, (same, before) -> catalog.get(OwedRows.KIND, name)));
+        catalog.onChange(this::follow);
+        context.dispatcher().serve(SpellKey.class, (link, ask) -> completedFuture(spell(ask)));
         context.dispatcher()
                 .serve(CheckNewSource.class, (link, check) -> onLoop(connector().checkNew(check.spec())));
         context.dispatcher()
@@ -85,12 +100,40 @@ public final class SourceRuns {
     }
 
     private Connector.Run start(Source source, boolean afterLoss) {
-        return connector()
-                .start(
-                        source,
-                        afterLoss,
-                        hash -> completedFuture(new ClaimSource(source.name(), source.revision(), hash))
-                                .thenComposeAsync(context.leaders()::call, context.loop()));
+        return connector().start(source, afterLoss, new Connector.Registry() {
+            @Override
+            public CompletableFuture<?> claim(String tokenHash) {
+                return completedFuture(new ClaimSource(source.name(), source.revision(), tokenHash))
+                        .thenComposeAsync(context.leaders()::call, context.loop());
+            }
+
+            @Override
+            public CompletableFuture<?> note(Connector.TableNotes notes) {
+                return completedFuture(new NoteTables(source.name(), source.revision(), notes))
+                        .thenComposeAsync(SourceRuns.this::send, context.loop());
+            }
+
+            @Override
+            public List<OwedRows> owed() {
+                return owed.values().stream()
+                        .filter(rows -> rows.source().equals(source.name()))
+                        .toList();
+            }
+        });
+    }
+
+    private CompletableFuture<Done> send(NoteTables note) {
+        return SourceTables.areNoted(context.catalog())
+                ? Futures.retrying(context.loop(), NOTE_MICROS, () -> context.leaders().call(note))
+                : completedFuture(new Done());
+    }
+
+    private Spellings spell(SpellKey ask) {
+        Running own = running.get(ask.name());
+        if (own == null || own.revision != ask.revision()) {
+            throw new BraidException(ErrorCode.BUSY, "Source '" + ask.name() + "' is starting.", 100);
+        }
+        return new Spellings(own.run.spellingsOf(ask.table(), ask.key()));
     }
 
     private SourceProgress progressOf(AskRun ask) {

@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.catalog.ProgressTable;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -101,6 +102,9 @@ public final class LayoutChanger {
                 request.preview() ? null : outcomeOf(feed.id(), request.ticket(), List.of());
         if (earlier != null) {
             return earlier;
+        }
+        if (request.shape() instanceof Shape.Resize resize && resize.streams() > feed.streams()) {
+            ProgressTable.streamsFor(feed.tables(), resize.streams(), catalog);
         }
         return requireRoomForGroups(feed, request.shape())
                 .thenCompose(fits -> measure(feed, request.shape()))

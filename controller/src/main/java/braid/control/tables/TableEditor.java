@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.catalog.ProgressTable;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
@@ -200,7 +201,7 @@ final class TableEditor {
             Feed table = table(drop.table());
             requireUnused(table);
             removeFeed.accept(draft, table);
-            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND, DeletedRecords.KIND)
+            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND, DeletedRecords.KIND, ProgressTable.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
             draft.put(
                     DroppedTables.KIND,

@@ -72,6 +72,8 @@ public final class CatalogLines {
             "node/",
             "numbers/",
             "orders/",
+            "owed-rows/",
+            "progress-table/",
             "purged/",
             "range/",
             "recovered/",

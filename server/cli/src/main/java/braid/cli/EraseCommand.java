@@ -43,6 +43,7 @@ final class EraseCommand extends ClientCommand {
     @Override
     void run(BraidClient client) throws IOException {
         Bytes bytes = isBase64 ? ErasureView.keyOfBase64(key) : Bytes.utf8(key);
+        String found = force && !output().isJson() ? describeBefore(client, bytes) : "";
         ErasureStatus status = client.await(
                 force ? client.admin().erase(table, bytes) : client.admin().erasureOf(table, bytes));
         if (waits) {
@@ -51,9 +52,17 @@ final class EraseCommand extends ClientCommand {
         ErasureView view = ErasureView.of(table, force, status);
         String preview = force || waits || output().isJson() || status.state() == ErasureState.ERASING
                 ? ""
-                : "\n" + KeySearch.describe(client, table, bytes)
+                : "\n" + KeySearch.search(client, table, bytes).asWhatReaders("can")
                         + "\nNothing was changed. Add --force to erase every value that the key has had so far.";
-        output().print(view, text(status.state(), view) + preview);
+        output().print(view, text(status.state(), view) + found + preview);
+    }
+
+    /** A key without readable values is still erased, since the disks may have some that were trimmed or replaced. */
+    private String describeBefore(BraidClient client, Bytes bytes) {
+        client.await(client.admin().erasureOf(table, bytes)); // It refuses what the erasure would.
+        KeySearch.Found found = KeySearch.search(client, table, bytes);
+        return "\n" + found.asWhatReaders("could")
+                + (found.values() == 0 ? " If you expected some, check its spelling against 'braid tail'." : "");
     }
 
     private ErasureStatus awaitEnd(BraidClient client, Bytes bytes, ErasureStatus first) throws IOException {

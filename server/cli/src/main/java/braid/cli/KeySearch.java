@@ -1,5 +1,7 @@
 package braid.cli;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -15,7 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Looks for a key's values for a few seconds, so that the preview of an erasure shows a key that is mistyped. */
+/** Looks for a key's values for a few seconds, so that an erasure shows a key that is mistyped. */
 final class KeySearch {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -31,8 +33,18 @@ final class KeySearch {
         this.key = key;
     }
 
-    /** Says in a sentence what readers can get. */
-    static String describe(BraidClient client, String name, Bytes key) {
+    /** How many values readers can get, and whether the whole table was searched for them. */
+    record Found(int values, boolean isWhole) {
+        String asWhatReaders(String can) {
+            return "Readers %s get %s of this key%s."
+                    .formatted(
+                            can,
+                            Words.count(values, "value"),
+                            isWhole ? "" : " in the part of the table that could be searched quickly");
+        }
+    }
+
+    static Found search(BraidClient client, String name, Bytes key) {
         Table table = client.await(client.describe(name)).tables().get(0);
         ReadOptions all = ReadOptions.feed(name).untilNow();
         ReadOptions options = table.pinned() ? all.wholeFeed() : all.partition(table.partitionOf(key));
@@ -41,15 +53,19 @@ final class KeySearch {
                 && (client.await(client.admin().tablesKeepingLatest(List.of(name)))
                                 .isEmpty()
                         || search.read(options.from(Start.snapshot())));
-        String values = Words.count(search.found.size(), "value");
-        return isWhole
-                ? "Readers can get " + values + " of this key."
-                : "Readers can get " + values + " of this key in the part of the table that could be searched quickly.";
+        return new Found(search.found.size(), isWhole);
     }
 
     /** Returns whether it got to the end. */
     private boolean read(ReadOptions options) {
-        try (Reader reader = client.await(client.openReader(options))) {
+        CompletableFuture<Reader> opening = client.openReader(options);
+        // A snapshot waits for as long as a source owes the table rows.
+        long left = Math.max(0, deadlineNanos - System.nanoTime());
+        if (!opening.handle((reader, refusal) -> true).completeOnTimeout(false, left, TimeUnit.NANOSECONDS).join()) {
+            var unused = opening.thenAccept(Reader::close);
+            return false;
+        }
+        try (Reader reader = client.await(opening)) {
             while (!reader.isFinished() && System.nanoTime() - deadlineNanos < 0) {
                 Batch batch = reader.poll(Duration.ofMillis(100));
                 for (Change change : batch == null ? List.<Change>of() : batch.changes()) {

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 
 /** A node's way to PostgreSQL. All that may block runs on threads of its own, of which an idle node has none. */
 public final class PostgresConnector implements Connector {
@@ -60,8 +59,8 @@ public final class PostgresConnector implements Connector {
     }
 
     @Override
-    public Run start(Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim) {
-        return SourceRun.start(source, afterLoss, claim, shared);
+    public Run start(Source source, boolean afterLoss, Registry registry) {
+        return SourceRun.start(source, afterLoss, registry, shared);
     }
 
     static SourceConfig configOf(SourceSpec spec, long epoch) {

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.function.Supplier;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Feed;
@@ -36,17 +37,19 @@ final class ProgressWriter {
     private final SourceSpec spec;
     private final TargetTables targets;
     private final Positions positions;
+    private final Supplier<List<String>> lackingErasedRows;
     private final Set<String> alsoIncomplete = new HashSet<>();
     private @Nullable CompletableFuture<Checkpoint> next;
     private long writtenThroughMicros;
     private boolean hasUnclosedChanges = true;
 
-    ProgressWriter(BraidClient client, NamedWriter writer, SourceSpec spec, TargetTables targets, Positions positions) {
+    ProgressWriter(BraidClient client, NamedWriter writer, SourceSpec spec, TargetTables targets, Positions positions, Supplier<List<String>> lackingErasedRows) {
         this.client = client;
         this.writer = writer;
         this.spec = spec;
         this.targets = targets;
         this.positions = positions;
+        this.lackingErasedRows = lackingErasedRows;
     }
 
     void onChange() {
@@ -105,10 +108,10 @@ final class ProgressWriter {
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table),
                         checkpoint.tables().values().stream().filter(checkpoint::awaitsRows))
                 .map(table -> TableNames.of(spec, table));
-        return Stream.concat(listed, alsoIncomplete.stream()).distinct().sorted();
+        return Stream.of(listed, alsoIncomplete.stream(), lackingErasedRows.get().stream()).flatMap(names -> names).distinct().sorted();
     }
 
-    private Feed table() {
+    Feed table() {
         Feed table = targets.prepare(TableNames.ofProgress(spec), PARTITIONS);
         Arguments.require(
                 table.tables().get(0).partitions() >= PARTITIONS,

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.stream.Stream;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -121,6 +122,20 @@ final class RunStatus {
                 .filter(table -> names.isEmpty() || names.stream().anyMatch(table::isCalled))
                 .map(Table::id)
                 .toList();
+    }
+
+    /** Returns the database's tables whose rows go to one in Braid. */
+    synchronized List<Table> tablesWrittenTo(String name) {
+        if (checkpoint == null && state == SourceState.STARTING) {
+            throw new BraidException(ErrorCode.BUSY, "Source '" + spec.name() + "' is starting.", 100);
+        }
+        return checkpoint == null
+                ? List.of()
+                : Stream.concat(
+                                checkpoint.tables().values().stream(),
+                                checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
+                        .filter(table -> TableNames.of(spec, table).equals(name))
+                        .toList();
     }
 
     private synchronized boolean isSilent() {

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import braid.wire.Bytes;
 import static braid.connector.PostgresConnector.configOf;
 
 import braid.client.BraidClient;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,25 +40,25 @@ final class SourceRun implements Connector.Run {
     private final Source source;
     private final SourceSpec spec;
     private final boolean afterLoss;
-    private final Function<String, CompletableFuture<?>> claim;
+    private final Connector.Registry registry;
     private final SharedBySources shared;
     private final RunStatus status;
     private final String secret = Secrets.newToken();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
     private SourceRun(
-            Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim, SharedBySources shared) {
+            Source source, boolean afterLoss, Connector.Registry registry, SharedBySources shared) {
         this.source = source;
         this.spec = source.spec();
         this.afterLoss = afterLoss;
-        this.claim = claim;
+        this.registry = registry;
         this.shared = shared;
         this.status = new RunStatus(spec);
     }
 
     static SourceRun start(
-            Source source, boolean afterLoss, Function<String, CompletableFuture<?>> claim, SharedBySources shared) {
-        SourceRun run = new SourceRun(source, afterLoss, claim, shared);
+            Source source, boolean afterLoss, Connector.Registry registry, SharedBySources shared) {
+        SourceRun run = new SourceRun(source, afterLoss, registry, shared);
         Thread worker = PostgresConnector.startThread("source-" + source.name(), run::work);
         Thread watcher = PostgresConnector.startThread("source-" + source.name() + "-slot", run.status::watchSlot);
         var unused = run.stopped.thenRun(() -> List.of(worker, watcher).forEach(Thread::interrupt));
@@ -81,6 +81,15 @@ final class SourceRun implements Connector.Run {
     }
 
     @Override
+    public List<Bytes> spellingsOf(String table, Bytes key) {
+        return status.tablesWrittenTo(table).stream()
+                .flatMap(each -> RowKeys.parse(each, key).stream())
+                .map(Json::write)
+                .distinct()
+                .toList();
+    }
+
+    @Override
     public void stop() {
         stopped.complete(null);
     }
@@ -98,7 +107,7 @@ final class SourceRun implements Connector.Run {
     /** Returns the pause before the next attempt, or null if none could do more. */
     private @Nullable Duration attempt() throws InterruptedException {
         try {
-            claim.apply(Token.hashOf(secret)).get();
+            registry.claim(Token.hashOf(secret)).get();
             BraidClient client = shared.openClient(secret);
             try {
                 doAsWished(client);
@@ -136,7 +145,7 @@ final class SourceRun implements Connector.Run {
             return;
         }
         try (NamedWriter writer = open(client)) {
-            TableSink sink = new TableSink(client, writer, source, shared, status::onSaved);
+            TableSink sink = new TableSink(client, writer, source, registry, shared, status::onSaved);
             sink.load().ifPresent(status::onLoaded);
             if (source.wish() == Source.Wish.PAUSE) {
                 status.set(SourceState.PAUSED, "");

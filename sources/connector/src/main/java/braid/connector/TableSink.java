@@ -1,5 +1,7 @@
 package braid.connector;
 
+import java.util.Collection;
+import braid.source.Connector;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.BraidClient;
@@ -39,15 +41,21 @@ final class TableSink implements ChangeSink {
     private final StateFormat format = new StateFormat();
     private final ProgressWriter progress;
     private final SweepScout scout;
+    private final Connector.Registry registry;
+    private final RowDebts debts;
     private final Leftovers leftovers;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
     private Optional<Checkpoint> latest;
     private boolean hasBegun;
 
+    /** The cluster's version at which the catalog was told of the progress table. It may only take that after an upgrade. */
+    private int progressNotedUnder;
+
     TableSink(
             BraidClient client,
             NamedWriter writer,
             Source source,
+            Connector.Registry registry,
             SharedBySources shared,
             BiConsumer<Checkpoint, Set<String>> onSaved) {
         this.client = client;
@@ -60,7 +68,9 @@ final class TableSink implements ChangeSink {
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
         this.scout = new SweepScout(client, writer, spec.name());
-        this.progress = new ProgressWriter(client, writer, spec, targets, positions);
+        this.registry = registry;
+        this.debts = new RowDebts(registry, targets, this::nameOf);
+        this.progress = new ProgressWriter(client, writer, spec, targets, positions, debts::lackingErasedRows);
         Optional<StateFormat.State> stored = stateIn(writer, source);
         hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
         boolean isSwept = hasBegun && stored.orElseThrow().isSwept();
@@ -112,6 +122,9 @@ final class TableSink implements ChangeSink {
             case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
+                if (!latest.orElseThrow().tables().containsKey(change.definition().id())) {
+                    note(List.of(), List.of(targets.make(table, spec.partitions()).id()));
+                }
                 targets.prepare(table, spec.partitions());
                 tell(change);
             }
@@ -132,7 +145,16 @@ final class TableSink implements ChangeSink {
     }
 
     @Override
+    public List<WantedRow> wantedRows(Collection<Table> captured) {
+        return debts.takeOn(captured);
+    }
+
+    @Override
     public CompletableFuture<?> save(Checkpoint checkpoint) {
+        if (progressNotedUnder != clusterVersion()) {
+            progressNotedUnder = clusterVersion();
+            note(List.of(progress.table().id()), List.of());
+        }
         latest = Optional.of(checkpoint);
         hasBegun = true;
         progress.writeIfReady();
@@ -146,6 +168,7 @@ final class TableSink implements ChangeSink {
                 unswept.isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE);
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint, unswept));
         progress.prepare(checkpoint, unswept, saved);
+        debts.settle(checkpoint, unswept, saved);
         return saved;
     }
 
@@ -178,6 +201,10 @@ final class TableSink implements ChangeSink {
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private void note(List<Integer> progressTables, List<Integer> unfilled) {
+        client.await(registry.note(new Connector.TableNotes(progressTables, unfilled, List.of())));
     }
 
     private void tell(CapturedChange news) {

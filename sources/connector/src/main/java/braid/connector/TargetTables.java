@@ -16,11 +16,12 @@ import java.util.stream.Stream;
 final class TargetTables {
     private final BraidClient client;
     private final Map<String, Feed> known = new HashMap<>();
+    private final Map<Integer, String> namesById = new HashMap<>();
     private final Set<String> prepared = new HashSet<>();
 
     TargetTables(BraidClient client) {
         this.client = client;
-        client.await(client.admin().list()).forEach(feed -> known.put(feed.name(), feed));
+        client.await(client.admin().list()).forEach(this::learn);
     }
 
     /** Returns what tells a table from a later one of its name, or 0 if there is none. */
@@ -33,16 +34,32 @@ final class TargetTables {
         return known.values().stream().filter(Feed::isTable).map(Feed::name);
     }
 
-    /** Another source may be making the same table, or an earlier run may have ended half way. */
-    Feed prepare(String name, int partitions) {
+    /** Returns the empty string for a table that was dropped, or that only other sources have written to since this run began. */
+    String nameOf(int id) {
+        return namesById.getOrDefault(id, "");
+    }
+
+    /** Returns a table, which may be new and not keep its values yet. Another source may be making the same. */
+    Feed make(String name, int partitions) {
         if (!known.containsKey(name)) {
-            known.put(name, client.await(create(name, partitions)));
+            learn(client.await(create(name, partitions)));
         }
+        return Objects.requireNonNull(known.get(name));
+    }
+
+    /** An earlier run may have ended half way. */
+    Feed prepare(String name, int partitions) {
+        Feed table = make(name, partitions);
         if (!prepared.contains(name)) {
             client.await(client.admin().keepLatest(name));
             prepared.add(name);
         }
-        return Objects.requireNonNull(known.get(name));
+        return table;
+    }
+
+    private void learn(Feed table) {
+        known.put(table.name(), table);
+        namesById.put(table.id(), table.name());
     }
 
     private CompletableFuture<Feed> create(String name, int partitions) {

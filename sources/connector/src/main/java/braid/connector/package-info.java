@@ -3,7 +3,7 @@
  * capture of PostgreSQL hands its changes to a {@link braid.connector.TableSink}. That saves them through a named writer,
  * so each is saved once however often the source moves.
  *
- * <p>May use: protocol, client, host.tls, postgres, server, source.
+ * <p>May use: protocol, catalog, client, host.tls, postgres, server, source.
  */
 @NullMarked
 package braid.connector;

@@ -1,5 +1,7 @@
 package braid.postgres;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,6 +33,18 @@ public interface ChangeSink {
      * while live changes go on.
      */
     boolean isReadyToSweep(Table table, Position olderThan);
+
+    /**
+     * A row that the sink has lost, and wants to be read again if the table still has it.
+     *
+     * @param key as PostgreSQL takes it, or empty if only a copy of the table can find the row
+     */
+    record WantedRow(String table, List<String> key) {}
+
+    /** Is asked at each marker, just before the checkpoint that awaits these rows. The tables have been surveyed by then. */
+    default List<WantedRow> wantedRows(Collection<Table> captured) {
+        return List.of();
+    }
 
     /** Saves the checkpoint once all changes and checkpoints before it are saved, and then completes. */
     CompletableFuture<?> save(Checkpoint checkpoint);

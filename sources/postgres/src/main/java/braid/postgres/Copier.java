@@ -85,6 +85,23 @@ final class Copier implements AutoCloseable {
         visibility.wantBarrier();
     }
 
+    /** Must be called at a marker. */
+    void readAgain(ChangeSink.WantedRow row) {
+        Position now = output.nextPlace().position();
+        if (row.key().isEmpty()) {
+            wantCopy(row.table(), now);
+        } else {
+            wantReread(row.table(), row.key(), now);
+        }
+    }
+
+    /** The server may have refused a wanted key, as one that fits no value of its type. Must be called at a marker. */
+    void copyInsteadOfRereading(String table) {
+        if (rereads.containsKey(table)) {
+            wantCopy(table, output.nextPlace().position());
+        }
+    }
+
     void forget(String table) {
         copies.remove(table);
         unswept.remove(table);
@@ -198,8 +215,12 @@ final class Copier implements AutoCloseable {
         }
         if (waiting.size() < MOST_REREADS && rereadMemory.tryAdd(Tally.bytesOf(key))) {
             waiting.add(key);
-            return;
+        } else {
+            wantCopy(table, position);
         }
+    }
+
+    private void wantCopy(String table, Position position) {
         cancelRereads(table);
         // A copy that is under way goes on, or steady updates would keep it from ever ending.
         (unswept.containsKey(table) ? unswept : copies)

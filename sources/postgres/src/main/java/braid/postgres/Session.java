@@ -145,6 +145,7 @@ final class Session implements AutoCloseable {
         List<Backfills.Request> requests = backfills.due(tables.captured());
         requests.forEach(request -> copier.startCopy(request.table()));
         boolean renumbered = output.upgrade();
+        sink.wantedRows(tables.captured().values()).forEach(copier::readAgain);
         heardThroughMicros = commit.commitMicros();
         checkpoint(commit);
         // Definitions and numbers decide what becomes of the following changes, which must be the same after a crash.
@@ -158,6 +159,7 @@ final class Session implements AutoCloseable {
     private void noteOutcome(Table table, Round.Result result) {
         if (result.failure().isPresent()) {
             copier.putOff(table.id());
+            copier.copyInsteadOfRereading(table.id());
             tables.doubts()
                     .onCopyFailed(
                             table, "It cannot be copied: " + result.failure().get());

@@ -1,0 +1,49 @@
+package braid.catalog;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.KeyDigest;
+import braid.model.Table;
+import braid.wire.Bytes;
+import braid.wire.Since;
+import java.util.List;
+
+/**
+ * Says that a table lacks rows which a source has yet to read from its database. No snapshot of the table begins meanwhile.
+ *
+ * @param key empty for all the rows of a first copy, or else that of a row which an erasure has taken
+ * @param ticket drawn anew each time, so that late word of an earlier delivery ends nothing
+ */
+@Since(9)
+public record OwedRows(int table, String source, Bytes key, long ticket) {
+    /** By {@link #name}. */
+    public static final Kind<OwedRows> KIND = new Kind<>("owed-rows/", OwedRows.class);
+
+    public String name() {
+        return KeyDigest.of(key).nameIn(table) + "/" + source;
+    }
+
+    public boolean isOfOneRow() {
+        return key.length() > 0;
+    }
+
+    /** Refuses for now if any of a feed's tables lacks rows. */
+    public static void requireNone(Catalog catalog, Feed feed) {
+        for (Table table : feed.tables()) {
+            List<OwedRows> owed = catalog.all(KIND, table.id() + "/");
+            if (!owed.isEmpty()) {
+                throw owed.get(0).refusalFor(table);
+            }
+        }
+    }
+
+    private BraidException refusalFor(Table lacking) {
+        String work = isOfOneRow() ? "copying an erased row of" : "still copying";
+        return new BraidException(
+                ErrorCode.BUSY,
+                "Source '%s' is %s '%s', so a snapshot would be incomplete. See 'braid source show %1$s'."
+                        .formatted(source, work, lacking.name()),
+                250);
+    }
+}

@@ -1,0 +1,106 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Change;
+import braid.client.Start;
+import braid.local.ClusterPlan;
+import braid.model.ErrorCode;
+import braid.protocol.SourceProtocol.SourceState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** "Complete", "erased" and a progress record are true of a source's tables wherever a reader meets them. */
+final class SourceVouchingTest extends SourceFixture {
+    private static final String USERS = "shop.public.users";
+
+    @BeforeEach
+    void startOneNode() throws Exception {
+        start(ClusterPlan.of(1));
+    }
+
+    @Test
+    void aProgressRecordNeverOvertakesTheRowsOfItsFeed() throws Exception {
+        sql("create table users (id int primary key); insert into users select generate_series(1, 100)");
+        add().succeeded();
+        catchUp("shop");
+        await("a record", () -> !read("shop.progress", Start.snapshot()).isEmpty());
+        String tables = USERS + ",shop.progress";
+        shell.run("feed", "create", "team", "--tables", tables).succeeded();
+
+        assertThat(read("team", Start.snapshot()).subList(0, 100))
+                .allMatch(row -> jsonOf(row).has("after"));
+        assertThat(braid.await(braid.describe("team")).streams()).isEqualTo(1);
+        shell.run("feed", "resize", "team", "--streams", "2").failedWith(ErrorCode.INVALID_ARGUMENT, "has one stream");
+        shell.run("feed", "create", "wide", "--tables", tables, "--streams", "2")
+                .failedWith(ErrorCode.INVALID_ARGUMENT, "has one stream");
+    }
+
+    @Test
+    void aSnapshotWaitsForTheFirstCopyAlsoAcrossAPause() throws Exception {
+        sql("create table users (id int primary key); insert into users select generate_series(1, 100)");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        sql("create table orders (id int primary key); insert into orders select generate_series(1, 200000)");
+        shell.run("source", "resume", "shop").succeeded();
+        await("the table", () -> !braid.await(braid.admin().tablesKeepingLatest(List.of("shop.public.orders")))
+                .isEmpty());
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+
+        CompletableFuture<List<Change>> orders =
+                CompletableFuture.supplyAsync(() -> read("shop.public.orders", Start.snapshot()));
+        assertThat(read(USERS, Start.snapshot())).hasSize(100);
+        shell.run("source", "resume", "shop").succeeded();
+        assertThat(rowsAfter(orders.get()).size()).isEqualTo(200_000);
+    }
+
+    @Test
+    void anErasureLeavesTheRowThatTheDatabaseStillHas() throws Exception {
+        sql("""
+                create table users (id int primary key, email text); alter table users replica identity full;
+                create table files (id bytea primary key); insert into files values ('a');
+                insert into users values (17, 'ada@example.org'), (18, 'bob@example.org')""");
+        add().succeeded();
+        catchUp("shop");
+        sql("update users set email = null where id = 17");
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        for (String key : List.of("{\"id\":17}", "{\"id\":\"x\"}", "{\"id\":99999999999}")) {
+            shell.run("erase", USERS, key, "--force").succeeded();
+        }
+        shell.run("erase", "shop.public.files", "{\"id\":\"YQ==\"}", "--force").succeeded();
+        shell.run("source", "resume", "shop").succeeded();
+
+        assertThat(rowsAfter(read(USERS, Start.snapshot()))).containsKeys("{\"id\":17}", "{\"id\":18}");
+        assertThat(rowsAfter(read("shop.public.files", Start.snapshot()))).hasSize(1);
+        awaitEqual("users");
+        assertThat(changes(USERS)).noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @Test
+    void anErasureFindsARowWhoseKeyIsSpeltOtherwiseAndTellsOfOneThatNeverWas() throws Exception {
+        sql("""
+                create table users (shop int, id bigint, email text, primary key (shop, id));
+                insert into users values (1, 17, 'ada@example.org')""");
+        add().succeeded();
+        catchUp("shop");
+        sql("delete from users");
+        catchUp("shop");
+
+        assertThat(shell.run("erase", USERS, "{\"user\":17}", "--force").succeeded())
+                .contains("Readers could get 0 values", "spelling");
+        assertThat(changes(USERS)).anyMatch(SourceVouchingTest::hasAdasAddress);
+        shell.run("erase", USERS, "{\"id\": 17, \"shop\": \"1\"}", "--force").succeeded();
+        assertThat(changes(USERS)).hasSize(2).noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    private static boolean hasAdasAddress(Change change) {
+        return String.valueOf(change.valueText()).contains("ada@");
+    }
+}
