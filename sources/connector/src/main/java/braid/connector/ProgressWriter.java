@@ -76,7 +76,9 @@ final class ProgressWriter {
         }
     }
 
+    /** A row that is read again while a record is under way may follow that record. */
     void writeIfReady() {
+        alsoIncomplete.addAll(lackingErasedRows.get());
         if (next == null || !next.isDone()) {
             return;
         }
@@ -108,7 +110,7 @@ final class ProgressWriter {
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table),
                         checkpoint.tables().values().stream().filter(checkpoint::awaitsRows))
                 .map(table -> TableNames.of(spec, table));
-        return Stream.of(listed, alsoIncomplete.stream(), lackingErasedRows.get().stream()).flatMap(names -> names).distinct().sorted();
+        return Stream.concat(listed, alsoIncomplete.stream()).distinct().sorted();
     }
 
     Feed table() {
