@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.Partitioner;
+import braid.model.Right.Level;
 import braid.model.ShardMap;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
@@ -54,6 +55,7 @@ import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.protocol.TableProtocol.ChangeRetention;
 import braid.protocol.TableProtocol.DropTable;
 import braid.protocol.TableProtocol.KeptTables;
@@ -229,6 +231,15 @@ public final class Admin {
     /** Returns those of some tables that keep their latest values. */
     public CompletableFuture<List<String>> tablesKeepingLatest(List<String> among) {
         return client.call(new ListKeptTables(among)).thenApply(KeptTables::tables);
+    }
+
+    /** Returns whether lists of groups, also those of previews, leave out other owners' groups. A cluster without tokens refuses the question. */
+    public CompletableFuture<Boolean> areGroupsHidden() {
+        return client.call(new WhoAmI())
+                .thenApply(identity -> !identity.token().mayEverywhere(Level.SEE))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** Returns the retention of each of some tables. A feed of several has the least of theirs. */
