@@ -1,16 +1,15 @@
 package braid.merge;
 
-import java.util.function.Predicate;
-import braid.link.LinkProtocol.Hello;
-import braid.catalog.OwedRows;
-import braid.catalog.Keeping;
-import braid.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import braid.catalog.Catalog;
 import braid.catalog.Emptied;
+import braid.catalog.Keeping;
+import braid.catalog.OwedRows;
 import braid.link.Futures;
+import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
@@ -48,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,11 @@
 package braid.merge;
 
-import braid.model.Table;
-import braid.model.PartitionIds;
-import braid.catalog.ProgressTable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
+import braid.catalog.ProgressTable;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -15,9 +13,11 @@ import braid.model.ChangeDates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Page;
+import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.ShardMap;
+import braid.model.Table;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.Fences;

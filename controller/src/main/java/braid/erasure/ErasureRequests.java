@@ -1,6 +1,5 @@
 package braid.erasure;
 
-import braid.source.SourceTables;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
@@ -31,6 +30,7 @@ import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.ErasureProtocol.ShardEnd;
 import braid.shard.ShardProtocol.Close;
+import braid.source.SourceTables;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,14 +89,15 @@ final class ErasureRequests {
     private CompletableFuture<ErasurePlan> plan(PlanErasure asked) {
         Feed feed = table(asked.table(), asked.key());
         int recoveries = catalog.recoveries().size();
-        return sources.spellingsOf(feed, asked.key()).thenCompose(keys -> context.leaders()
-                .acrossMoves(map -> Futures.all(holders(map, feed, keys).stream()
-                        .map(range -> range.isOpen()
-                                ? context.leaders()
-                                        .call(new Close(range.shard(), Stamps.NONE))
-                                        .thenApply(end -> new ShardEnd(range.shard(), end.stamp()))
-                                : CompletableFuture.completedFuture(new ShardEnd(range.shard(), range.until())))
-                        .toList())))
+        return sources.spellingsOf(feed, asked.key())
+                .thenCompose(keys -> context.leaders()
+                        .acrossMoves(map -> Futures.all(holders(map, feed, keys).stream()
+                                .map(range -> range.isOpen()
+                                        ? context.leaders()
+                                                .call(new Close(range.shard(), Stamps.NONE))
+                                                .thenApply(end -> new ShardEnd(range.shard(), end.stamp()))
+                                        : CompletableFuture.completedFuture(new ShardEnd(range.shard(), range.until())))
+                                .toList())))
                 .thenApply(ends -> new ErasurePlan(feed.identity(), recoveries, ends));
     }
 
@@ -109,12 +110,16 @@ final class ErasureRequests {
                         .toList()))
                 .thenCompose(noted -> editor.edit(draft -> {
                             tableOf(asked);
-                            noted.forEach(each -> putOnRecord(draft, feed, each, asked.plan().recoveries()));
+                            noted.forEach(each ->
+                                    putOnRecord(draft, feed, each, asked.plan().recoveries()));
                         })
                         .thenCompose(done -> dropBuffers(
                                 new DropReadBuffers(
-                                        feed.id(), noted.stream().mapToLong(Noted::through).reduce(Stamps.NONE, Math::max)),
-                                catalog.members().stream().map(Schema.Member::node).toList(),
+                                        feed.id(),
+                                        noted.stream().mapToLong(Noted::through).reduce(Stamps.NONE, Math::max)),
+                                catalog.members().stream()
+                                        .map(Schema.Member::node)
+                                        .toList(),
                                 Cleanup.allNodesKnow(context) ? ReadBuffers.LAYERS : 0)))
                 .thenApply(done -> statusOf(nameOf(feed, asked.key())));
     }
@@ -163,7 +168,12 @@ final class ErasureRequests {
 
     private void putOnRecord(Draft draft, Feed table, Noted noted, int recoveries) {
         Erasure erasure = new Erasure(
-                table.id(), KeyDigest.of(noted.key), noted.through, recoveries, context.clock().millis(), 0);
+                table.id(),
+                KeyDigest.of(noted.key),
+                noted.through,
+                recoveries,
+                context.clock().millis(),
+                0);
         Erasure known = lastOf(erasure.name());
         if (known == null || known.recoveries() != erasure.recoveries() || known.through() < erasure.through()) {
             draft.put(Erasure.UNFINISHED, erasure.name(), erasure);

@@ -1,7 +1,5 @@
 package braid.node;
 
-import braid.source.SourceTables;
-import braid.source.Source;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -45,8 +43,10 @@ import braid.shard.Fences;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
 import braid.shard.subscription.PrefixCounts;
+import braid.source.Source;
 import braid.source.SourceEditor;
 import braid.source.SourceRuns;
+import braid.source.SourceTables;
 import braid.topic.TopicService;
 import braid.topic.broker.Deliveries;
 import braid.upgrade.ClusterVersion;

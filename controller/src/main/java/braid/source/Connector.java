@@ -1,10 +1,10 @@
 package braid.source;
 
-import braid.wire.Since;
-import braid.wire.Bytes;
 import braid.catalog.OwedRows;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Bytes;
+import braid.wire.Since;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

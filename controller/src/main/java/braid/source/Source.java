@@ -1,8 +1,8 @@
 package braid.source;
 
-import braid.link.LinkProtocol.Hello;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
+import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right;

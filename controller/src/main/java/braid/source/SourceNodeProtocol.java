@@ -1,13 +1,13 @@
 package braid.source;
 
-import braid.wire.Message;
-import braid.wire.Bytes;
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Bytes;
+import braid.wire.Message;
 import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;

@@ -1,16 +1,11 @@
 package braid.source;
 
-import braid.source.SourceNodeProtocol.Spellings;
-import braid.source.SourceNodeProtocol.SpellKey;
-import braid.source.SourceNodeProtocol.NoteTables;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import braid.link.Futures;
-import braid.catalog.OwedRows;
-import braid.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
+import braid.catalog.OwedRows;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -22,12 +17,17 @@ import braid.source.SourceNodeProtocol.AskRun;
 import braid.source.SourceNodeProtocol.BackfillRun;
 import braid.source.SourceNodeProtocol.CheckNewSource;
 import braid.source.SourceNodeProtocol.ClaimSource;
+import braid.source.SourceNodeProtocol.NoteTables;
 import braid.source.SourceNodeProtocol.ReachDatabase;
 import braid.source.SourceNodeProtocol.RequireUnreadSlot;
+import braid.source.SourceNodeProtocol.SpellKey;
+import braid.source.SourceNodeProtocol.Spellings;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +124,8 @@ public final class SourceRuns {
 
     private CompletableFuture<Done> send(NoteTables note) {
         return SourceTables.areNoted(context.catalog())
-                ? Futures.retrying(context.loop(), NOTE_MICROS, () -> context.leaders().call(note))
+                ? Futures.retrying(
+                        context.loop(), NOTE_MICROS, () -> context.leaders().call(note))
                 : completedFuture(new Done());
     }
 

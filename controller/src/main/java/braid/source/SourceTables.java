@@ -74,8 +74,8 @@ public final class SourceTables {
                         List.<Spellings>of())
                 .thenApply(answer -> answer.stream()
                         .findAny()
-                        .orElseThrow(() ->
-                                new BraidException(ErrorCode.BUSY, "Source '" + source.name() + "' is starting.", 100)));
+                        .orElseThrow(() -> new BraidException(
+                                ErrorCode.BUSY, "Source '" + source.name() + "' is starting.", 100)));
     }
 
     /** Returns the sources that may have rows in a table. The names of such tables have a schema's too. */
@@ -105,7 +105,8 @@ public final class SourceTables {
     }
 
     private void owe(Draft draft, int table, Source source, Bytes key) {
-        OwedRows rows = new OwedRows(table, source.name(), key, context.loop().random().nextLong());
+        OwedRows rows =
+                new OwedRows(table, source.name(), key, context.loop().random().nextLong());
         draft.put(OwedRows.KIND, rows.name(), rows);
     }
 }

@@ -1,12 +1,12 @@
 package braid.control.tables;
 
-import braid.catalog.ProgressTable;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.OffsetBases;
+import braid.catalog.ProgressTable;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
@@ -230,7 +230,12 @@ public final class Definitions {
         List<Table> tables = names.stream().map(this::table).toList();
         List<String> prefixes = request.prefixes().stream().distinct().toList();
         tables.forEach(table -> prefixes.forEach(prefix -> checkPrefix(table, prefix)));
-        return feedOf(ids.nextFeed(draft), request.name(), tables, prefixes, ProgressTable.streamsFor(tables, request.streams(), catalog));
+        return feedOf(
+                ids.nextFeed(draft),
+                request.name(),
+                tables,
+                prefixes,
+                ProgressTable.streamsFor(tables, request.streams(), catalog));
     }
 
     private Feed feedOf(int id, String name, List<Table> tables, List<String> prefixes, int wantedStreams) {

@@ -1,12 +1,12 @@
 package braid.control.tables;
 
-import braid.catalog.ProgressTable;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.AdoptedVersion;
 import braid.catalog.CatalogCopy;
+import braid.catalog.ProgressTable;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;

@@ -1,12 +1,12 @@
 package braid.control.tables;
 
-import braid.catalog.ProgressTable;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
 import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
 import braid.catalog.Kind;
+import braid.catalog.ProgressTable;
 import braid.catalog.RetentionRules;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -201,7 +201,12 @@ final class TableEditor {
             Feed table = table(drop.table());
             requireUnused(table);
             removeFeed.accept(draft, table);
-            Stream.of(RetentionRules.OF_TABLE, GivenSettings.KIND, Keeping.KIND, DeletedRecords.KIND, ProgressTable.KIND)
+            Stream.of(
+                            RetentionRules.OF_TABLE,
+                            GivenSettings.KIND,
+                            Keeping.KIND,
+                            DeletedRecords.KIND,
+                            ProgressTable.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
             draft.put(
                     DroppedTables.KIND,

@@ -1,7 +1,5 @@
 package braid.cli;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -16,6 +14,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Looks for a key's values for a few seconds, so that an erasure shows a key that is mistyped. */
 final class KeySearch {
@@ -61,7 +61,9 @@ final class KeySearch {
         CompletableFuture<Reader> opening = client.openReader(options);
         // A snapshot waits for as long as a source owes the table rows.
         long left = Math.max(0, deadlineNanos - System.nanoTime());
-        if (!opening.handle((reader, refusal) -> true).completeOnTimeout(false, left, TimeUnit.NANOSECONDS).join()) {
+        if (!opening.handle((reader, refusal) -> true)
+                .completeOnTimeout(false, left, TimeUnit.NANOSECONDS)
+                .join()) {
             var unused = opening.thenAccept(Reader::close);
             return false;
         }

@@ -47,8 +47,10 @@ final class SourceVouchingTest extends SourceFixture {
         awaitState(SourceState.PAUSED);
         sql("create table orders (id int primary key); insert into orders select generate_series(1, 200000)");
         shell.run("source", "resume", "shop").succeeded();
-        await("the table", () -> !braid.await(braid.admin().tablesKeepingLatest(List.of("shop.public.orders")))
-                .isEmpty());
+        await(
+                "the table",
+                () -> !braid.await(braid.admin().tablesKeepingLatest(List.of("shop.public.orders")))
+                        .isEmpty());
         shell.run("source", "pause", "shop").succeeded();
         awaitState(SourceState.PAUSED);
 

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.function.Supplier;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Feed;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,13 @@ final class ProgressWriter {
     private long writtenThroughMicros;
     private boolean hasUnclosedChanges = true;
 
-    ProgressWriter(BraidClient client, NamedWriter writer, SourceSpec spec, TargetTables targets, Positions positions, Supplier<List<String>> lackingErasedRows) {
+    ProgressWriter(
+            BraidClient client,
+            NamedWriter writer,
+            SourceSpec spec,
+            TargetTables targets,
+            Positions positions,
+            Supplier<List<String>> lackingErasedRows) {
         this.client = client;
         this.writer = writer;
         this.spec = spec;

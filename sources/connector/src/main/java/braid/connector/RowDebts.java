@@ -63,13 +63,14 @@ final class RowDebts {
                     .filter(table -> checkpoint.copies().containsKey(table.id()))
                     .forEach(table -> lacking.add(nameOf.apply(table)));
             List<OwedRows> paid = taken.entrySet().stream()
-                    .filter(debt -> !lacking.contains(targets.nameOf(debt.getKey().table()))
-                            && debt.getValue().stream().noneMatch(row -> awaits(checkpoint, row)))
+                    .filter(debt ->
+                            !lacking.contains(targets.nameOf(debt.getKey().table()))
+                                    && debt.getValue().stream().noneMatch(row -> awaits(checkpoint, row)))
                     .map(Map.Entry::getKey)
                     .toList();
             if (!paid.isEmpty()) {
-                telling = saved.thenCompose(
-                        done -> registry.note(new Connector.TableNotes(List.of(), List.of(), paid)));
+                telling =
+                        saved.thenCompose(done -> registry.note(new Connector.TableNotes(List.of(), List.of(), paid)));
             }
         }
         isAtMarker = false;

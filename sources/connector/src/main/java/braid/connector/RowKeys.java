@@ -56,7 +56,9 @@ final class RowKeys {
         boolean arePlain = table.key().stream()
                 .map(column -> typeOf(table, column))
                 .allMatch(type -> isInteger(type) || STRINGS.contains(type));
-        return arePlain ? table.key().stream().map(column -> key.get(column).asText()).toList() : List.of();
+        return arePlain
+                ? table.key().stream().map(column -> key.get(column).asText()).toList()
+                : List.of();
     }
 
     private static boolean isInteger(long type) {

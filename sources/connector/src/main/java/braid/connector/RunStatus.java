@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.stream.Stream;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -21,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of a run. Its threads tell it, and the node's loop asks. */

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import braid.wire.Bytes;
 import static braid.connector.PostgresConnector.configOf;
 
 import braid.client.BraidClient;
@@ -18,6 +17,7 @@ import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.source.Connector;
 import braid.source.Source;
+import braid.wire.Bytes;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -46,8 +46,7 @@ final class SourceRun implements Connector.Run {
     private final String secret = Secrets.newToken();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
-    private SourceRun(
-            Source source, boolean afterLoss, Connector.Registry registry, SharedBySources shared) {
+    private SourceRun(Source source, boolean afterLoss, Connector.Registry registry, SharedBySources shared) {
         this.source = source;
         this.spec = source.spec();
         this.afterLoss = afterLoss;
@@ -56,8 +55,7 @@ final class SourceRun implements Connector.Run {
         this.status = new RunStatus(spec);
     }
 
-    static SourceRun start(
-            Source source, boolean afterLoss, Connector.Registry registry, SharedBySources shared) {
+    static SourceRun start(Source source, boolean afterLoss, Connector.Registry registry, SharedBySources shared) {
         SourceRun run = new SourceRun(source, afterLoss, registry, shared);
         Thread worker = PostgresConnector.startThread("source-" + source.name(), run::work);
         Thread watcher = PostgresConnector.startThread("source-" + source.name() + "-slot", run.status::watchSlot);

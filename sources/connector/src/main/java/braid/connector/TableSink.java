@@ -1,7 +1,5 @@
 package braid.connector;
 
-import java.util.Collection;
-import braid.source.Connector;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.BraidClient;
@@ -13,8 +11,10 @@ import braid.postgres.Checkpoint;
 import braid.postgres.Position;
 import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceSpec;
+import braid.source.Connector;
 import braid.source.Source;
 import braid.wire.Bytes;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,8 +122,12 @@ final class TableSink implements ChangeSink {
             case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
-                if (!latest.orElseThrow().tables().containsKey(change.definition().id())) {
-                    note(List.of(), List.of(targets.make(table, spec.partitions()).id()));
+                if (!latest.orElseThrow()
+                        .tables()
+                        .containsKey(change.definition().id())) {
+                    note(
+                            List.of(),
+                            List.of(targets.make(table, spec.partitions()).id()));
                 }
                 targets.prepare(table, spec.partitions());
                 tell(change);
