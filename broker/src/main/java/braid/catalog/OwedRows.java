@@ -18,6 +18,7 @@ import java.util.List;
 @Since(9)
 public record OwedRows(int table, String source, Bytes key, long ticket) {
     /** By {@link #name}. */
+    @Since(9)
     public static final Kind<OwedRows> KIND = new Kind<>("owed-rows/", OwedRows.class);
 
     public String name() {

@@ -13,6 +13,7 @@ import java.util.List;
 @Since(9)
 public record ProgressTable(int table) {
     /** By table id. It outlives the source, as the records do. */
+    @Since(9)
     public static final Kind<ProgressTable> KIND = new Kind<>("progress-table/", ProgressTable.class);
 
     /** Returns those of a feed's tables that vouch for others of them. */
