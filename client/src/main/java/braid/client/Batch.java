@@ -91,9 +91,9 @@ public final class Batch implements Iterable<Change> {
         return scan.open(stream, page, after, skipped());
     }
 
-    /** Scans from a position within the batch, in a buffer that the readers of one thread can share. */
+    /** Scans from a position within the batch, in a buffer that the readers of one thread can share. An outsize page is not left in there. */
     public Scan scan(PageReader shared, Position from) {
-        return scan.with(shared).open(stream, page, from, skipped());
+        return scan.with(page.isOutsize() ? new PageReader() : shared).open(stream, page, from, skipped());
     }
 
     /** Returns the positions that the batch leaves out, since its group skips them. A skip can come while a worker has the batch in hand. */

@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.Limits;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.time.Duration;
@@ -43,6 +44,9 @@ final class Inbox {
                     bytes += batch.page().weight();
                     waiting++;
                     waitingBytes += batch.page().weight();
+                    if (batch.page().weight() > Limits.OUTSIZE_BYTES) {
+                        gate.execute(Inbox.this::tellConsumer); // A node's frontend must count it, even while busy.
+                    }
                     offer();
                 }
             }

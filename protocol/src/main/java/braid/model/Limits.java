@@ -20,6 +20,9 @@ public final class Limits {
     /** The same for a pinned table, in which a Kafka producer's batch is never divided: 8 MiB, and its partition's ids. */
     public static final int PINNED_BATCH_BYTES = 9 << 20;
 
+    /** Only a named writer's value or a pinned table's batch makes a piece or a page larger. Those who hold such a one count its real size. */
+    public static final int OUTSIZE_BYTES = 2 << 20;
+
     public static final int FRAME_BYTES = 16 << 20;
     public static final int PARTITIONS = 1 << 23;
     public static final int STREAMS = 4096;

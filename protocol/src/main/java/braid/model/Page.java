@@ -151,6 +151,9 @@ public final class Page {
 
     /** Returns the page with each piece {@linkplain Piece#quickToExpand quick to expand}. */
     public Page quickToExpand() {
+        if (isOutsize()) {
+            return this; // It would take three more copies, and no longer be small while it waits for slow readers.
+        }
         List<Piece> quick = pieces.stream().map(Piece::quickToExpand).toList();
         return quick.equals(pieces) ? this : new Page(from, to, handOff, dates, lineage, quick);
     }
@@ -180,6 +183,11 @@ public final class Page {
     /** Returns the size of the changes when expanded. */
     public int rawBytes() {
         return sum(Piece::rawBytes);
+    }
+
+    /** Returns whether it needs room of its own when expanded. */
+    public boolean isOutsize() {
+        return rawBytes() > Limits.OUTSIZE_BYTES;
     }
 
     /** Returns the stamp of the oldest change, or {@link Stamps#NONE}. */

@@ -24,14 +24,16 @@ public final class PageReader {
     /** Starts on a page's changes after a position. The bytes of the page before are overwritten. */
     public void open(Page page, Position position) {
         long rawBytes = 0;
+        long room = 0;
         for (Piece piece : page.pieces()) {
             rawBytes += Integer.toUnsignedLong(piece.rawBytes());
+            room += Integer.toUnsignedLong(piece.expandedBytes());
         }
         if (rawBytes > Limits.FRAME_BYTES) {
             throw new MalformedException("A page claims " + rawBytes + " bytes");
         }
-        if (buffer.length < rawBytes) {
-            buffer = new byte[(int) (rawBytes + rawBytes / 2)];
+        if (buffer.length < room) {
+            buffer = new byte[(int) (room > Limits.OUTSIZE_BYTES ? room : room + room / 2)];
         }
         expanded = 0;
         pieces = page.pieces().iterator();
@@ -91,7 +93,7 @@ public final class PageReader {
 
     private RunIndex open(Piece piece) {
         in = piece.open(buffer, expanded);
-        expanded += piece.rawBytes();
+        expanded += piece.expandedBytes();
         RunIndex index = piece.runIndex();
         runs = index;
         return index;

@@ -206,6 +206,11 @@ public record Piece(
         return new RunIndex(this);
     }
 
+    /** Returns the room that {@link #open} needs. */
+    int expandedBytes() {
+        return packing > 1 + Codec.PLAIN.number() ? rawBytes : 0;
+    }
+
     /** Returns whether it has been through compression, though that may have gained nothing. */
     public boolean isCompressed() {
         return packing != 0;
@@ -295,6 +300,17 @@ public record Piece(
         return new Position(run.stamp(), run.partition(), run.lastSequence());
     }
 
+    /** Returns the bytes that some pieces take in messages or files, if one of them is {@linkplain Limits#OUTSIZE_BYTES outsize}, and else 0. */
+    public static long outsizeBytesOf(List<Piece> pieces) {
+        long bytes = 0;
+        boolean isOutsize = false;
+        for (Piece piece : pieces) {
+            bytes += piece.storedBytes();
+            isOutsize |= piece.storedBytes() > Limits.OUTSIZE_BYTES;
+        }
+        return isOutsize ? bytes : 0;
+    }
+
     /** Returns the bytes that it takes in a message or a file. */
     public int storedBytes() {
         return index.length() + body.length();
@@ -314,7 +330,7 @@ public record Piece(
         if (!hasAny(wanted)) {
             return;
         }
-        ByteReader in = open(new byte[isCompressed() ? rawBytes : 0], 0);
+        ByteReader in = open(new byte[expandedBytes()], 0);
         for (RunIndex run = runIndex(); run.next(); ) {
             Bytes bytes = in.readRaw(run.length());
             if (wanted.test(run)) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * windows are loaded side by side, in <em>segments</em> of whole windows.
  *
  * <p>Readers share the workers equally, and get no segments while the heap has no room for them. A segment that fails is
- * dropped, and the reader meets the cause by itself.
+ * dropped, and the reader meets the cause by itself. It also reads outsize pieces by itself, since a segment has no room for one.
  */
 final class Prefetcher {
     private static final int SEGMENT_BYTES = 1 << 20;
@@ -106,7 +106,7 @@ final class Prefetcher {
                 scan.readAfter = after.completeStamp();
                 scan.readThrough = read.through();
                 pause(scan);
-                if (known != null) {
+                if (known != null && Piece.outsizeBytesOf(read.pieces()) == 0) {
                     loadAhead(scan);
                 }
             } else {
@@ -122,7 +122,7 @@ final class Prefetcher {
         } else if (first == null || first.after > after.completeStamp()) {
             HistoryView view = scan.view;
             long through = first == null ? scan.limit : Math.min(scan.limit, first.after);
-            return workers.submit(reader -> reader.read(view, scan.partitions, after, through, maxBytes));
+            return workers.read(reader -> reader.read(view, scan.partitions, after, through, maxBytes));
         }
         return first.loaded.handleAsync((loaded, error) -> loaded, loop).thenCompose(loaded -> {
             if (loaded == null || !loaded.covers(after)) {
@@ -178,6 +178,9 @@ final class Prefetcher {
         long through = scan.loadedThrough;
         CompletableFuture<ReadAhead> loaded = workers.submit(reader -> {
                     RunCollector read = reader.read(view, scan.partitions, after, through, 2 * SEGMENT_BYTES);
+                    if (Piece.outsizeBytesOf(read.pieces()) > 0) {
+                        return new ReadAhead(after, List.of(), after.stamp(), SEGMENT_BYTES); // It covers nothing.
+                    }
                     long bytes =
                             read.pieces().stream().mapToLong(Piece::rawBytes).sum();
                     return new ReadAhead(after, read.pieces(), read.through(), bytes);

@@ -1,5 +1,9 @@
 package braid.history;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import braid.readiness.RunCollector;
+import braid.model.Piece;
 import braid.host.HeapShare;
 import braid.host.Host;
 import braid.link.Futures;
@@ -37,6 +41,9 @@ final class ReadWorkers {
     private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
     private int underWay;
 
+    /** The bytes of the outsize reads that workers have done, and that the loop has not taken yet. */
+    private final AtomicLong outsizeBytes = new AtomicLong();
+
     ReadWorkers(Host host, HistoryReader reader) {
         this.host = host;
         this.reader = reader;
@@ -64,6 +71,23 @@ final class ReadWorkers {
                 .whenComplete((result, error) -> {
                     underWay--;
                     giveTurns();
+                });
+    }
+
+    /** Runs a job that reads changes. It is put off while outsize ones, which take far more than their turn stands for, fill the room. */
+    CompletableFuture<RunCollector> read(Function<HistoryReader, RunCollector> job) {
+        return submit(history -> {
+                    long piled = outsizeBytes.get();
+                    if (piled > 0 && piled >= HeapShare.HISTORY_READS.of(host) / 2) {
+                        return Optional.<RunCollector>empty();
+                    }
+                    RunCollector read = job.apply(history);
+                    outsizeBytes.addAndGet(Piece.outsizeBytesOf(read.pieces()));
+                    return Optional.of(read);
+                })
+                .thenCompose(done -> {
+                    done.ifPresent(read -> outsizeBytes.addAndGet(-Piece.outsizeBytesOf(read.pieces())));
+                    return done.map(CompletableFuture::completedFuture).orElseGet(() -> read(job));
                 });
     }
 

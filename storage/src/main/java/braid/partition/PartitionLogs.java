@@ -3,6 +3,7 @@ package braid.partition;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.host.Heap;
 import braid.history.History;
 import braid.history.Journaled;
 import braid.history.Manifest;
@@ -31,16 +32,21 @@ import java.util.stream.IntStream;
 
 /**
  * The logs of one shard's partitions. Memory holds the open window, the windows on their way to the disk, and the last
- * one that got there, so that a live reader never needs a file. History holds the rest.
+ * one that got there, so that a live reader never needs a file. History holds the rest, and a last window that is too large.
  */
 public final class PartitionLogs {
+    /** A node may have dozens of replicas, and an idle one keeps its last window for good. */
+    private static final int LAST_WINDOW_PART_OF_HEAP = 1024;
+
     private final History history;
     private final Visits visits;
     private final Watchers watchers = new Watchers();
+    private final Heap heap;
     private LiveLogs live;
     private long sealedAt;
 
-    PartitionLogs(History history, Visits visits) {
+    PartitionLogs(History history, Visits visits, Heap heap) {
+        this.heap = heap;
         this.history = history;
         this.visits = visits;
         this.live = new LiveLogs(history.latest().lastPositions(), visits);
@@ -160,9 +166,11 @@ public final class PartitionLogs {
         check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
         sealedAt = stamp;
         long windowAfter = history.latest().through();
-        return history.seal(live.piecesAfter(windowAfter), live.endPositionsAfter(windowAfter), journaled, endFile)
+        List<Piece> pieces = live.piecesAfter(windowAfter);
+        boolean staysInMemory = Piece.outsizeBytesOf(pieces) <= heap.heapBytes() / LAST_WINDOW_PART_OF_HEAP;
+        return history.seal(pieces, live.endPositionsAfter(windowAfter), journaled, endFile)
                 .thenApply(manifest -> {
-                    live.forgetThrough(Math.max(windowAfter, history.trims().highest()));
+                    live.forgetThrough(Math.max(staysInMemory ? windowAfter : manifest.through(), history.trims().highest()));
                     return manifest;
                 });
     }

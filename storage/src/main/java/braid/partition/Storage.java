@@ -20,9 +20,11 @@ public final class Storage {
 
     private final Visits visits = new Visits();
     private final Archive archive;
+    private final Host host;
 
     /** All the nodes of a cluster must use the same number of windows for each file, from 1 to 64. Blocks. */
     public Storage(Host host, int windowsPerFile, Supplier<Dates> dates) {
+        this.host = host;
         archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES, dates);
     }
 
@@ -33,7 +35,7 @@ public final class Storage {
 
     /** Opens a shard's logs, empty or from the result of a {@link PartitionLogs#seal}. Does not wait for the disk. */
     public PartitionLogs open(int shard, @Nullable Bytes state) {
-        return new PartitionLogs(archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits);
+        return new PartitionLogs(archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits, host);
     }
 
     /** Returns the clock on which the files' endings are noted. */

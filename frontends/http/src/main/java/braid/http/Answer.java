@@ -21,6 +21,7 @@ abstract sealed class Answer {
     private int unsentBytes;
     private Supplier<Dates> dates = () -> Dates.NONE;
     private long changes;
+    private boolean withinExcerpt;
     private @Nullable Cursor given;
 
     private Answer(Exchange exchange, Query query) {
@@ -36,10 +37,30 @@ abstract sealed class Answer {
         };
     }
 
-    void add(JsonPageCache.Excerpt excerpt) {
-        add(excerpt.text());
+    /** Adds an excerpt, or the last part of one. */
+    final void add(JsonPageCache.Excerpt excerpt) {
+        addPart(excerpt.text());
+        withinExcerpt = false;
         changes += excerpt.changes();
         given = excerpt.last();
+    }
+
+    /** Sends a part of an excerpt. Nothing but its other parts may follow. */
+    final void sendPart(SharedText text) throws IOException {
+        addPart(text);
+        withinExcerpt = true;
+        send(false);
+    }
+
+    final boolean isWithinExcerpt() {
+        return withinExcerpt;
+    }
+
+    private void addPart(SharedText text) {
+        if (!withinExcerpt && changes > 0 && query.isPage()) {
+            add(SharedText.of(","));
+        }
+        add(text);
     }
 
     /** Says that all up to a place has been given, and sends what a stream has gathered. */
@@ -98,14 +119,6 @@ abstract sealed class Answer {
         private Page(Exchange exchange, Query query) {
             super(exchange, query);
             add(SharedText.of("{\"changes\":["));
-        }
-
-        @Override
-        void add(JsonPageCache.Excerpt excerpt) {
-            if (changes() > 0) {
-                add(SharedText.of(","));
-            }
-            super.add(excerpt);
         }
 
         @Override

@@ -130,7 +130,7 @@ final class JsonPageCache {
         return made;
     }
 
-    private static void write(
+    static void write(
             ChangeWriter writer, Scan change, int stream, String cursor, Query.Format format, boolean first)
             throws IOException {
         JsonGenerator json = writer.generator();

@@ -104,6 +104,15 @@ final class ResponsePump {
     /** The batch that is next, and how far it is in the answer. */
     private @Nullable Batch batch;
 
+    /** What writes that batch, if it is outsize. */
+    private @Nullable OutsizePage outsize;
+
+    /** The answer was told to end in the midst of a change. */
+    private boolean endsSoon;
+
+    /** The page ends with an outsize batch, so its reader was closed. */
+    private boolean hasLastBatch;
+
     /** That batch waits for a check by the group. */
     private boolean checking;
 
@@ -131,6 +140,7 @@ final class ResponsePump {
             starts.put(place.cursor().stream(), place.cursor());
         }
         exchange.onEnd(held::close);
+        exchange.onEnd(this::dropBatch);
         exchange.onEnd(() -> {
             if (!released) {
                 reader.close();
@@ -147,16 +157,28 @@ final class ResponsePump {
         if (hasEnded()) {
             return;
         }
+        if (answer.isWithinExcerpt()) {
+            endsSoon = true;
+            return;
+        }
         ended = true;
         boolean hasAllStreams = order == null || !order.lacksStreams();
-        if (group != null && batch == null && !refused && !isFull() && hasAllStreams) {
+        if (group != null && batch == null && !refused && !hasLastBatch && !isFull() && hasAllStreams) {
             released = group.keep(reader, places.values());
         }
-        batch = null;
+        dropBatch();
         if (group == null) {
             answer.end(place(), finished);
         } else {
             group.end(answer, places.values(), finished && hasAllStreams);
+        }
+    }
+
+    private void dropBatch() {
+        batch = null;
+        if (outsize != null) {
+            outsize.close();
+            outsize = null;
         }
     }
 
@@ -201,10 +223,14 @@ final class ResponsePump {
         int turnEnd = answer.unsentBytes() + JsonPageCache.BYTES;
         boolean moved = false;
         while (hasBatch()
-                && !awaitsCheck(requireNonNull(batch))
+                && (answer.isWithinExcerpt() || !awaitsCheck(requireNonNull(batch)))
+                && !awaitsTurn()
                 && exchange.isWritable()
                 && answer.unsentBytes() < turnEnd) {
             moved |= take(requireNonNull(batch));
+            if (answer.isWithinExcerpt()) {
+                break;
+            }
         }
         if (hasEnded()) {
             return;
@@ -218,12 +244,12 @@ final class ResponsePump {
             return;
         }
         if (moved) {
-            answer.progress(place());
+            ifBetweenChanges(answer::progress);
             held.onProgress();
         }
         held.set(answer.unsentBytes()
                 + (batch == null ? heldBack() : heldWith(batch.page().weight())));
-        if (batch != null && !checking && exchange.isWritable()) {
+        if (batch != null && !checking && !awaitsTurn() && exchange.isWritable()) {
             exchange.resume();
         }
     }
@@ -233,7 +259,7 @@ final class ResponsePump {
      * only for a page, which waits for no socket, so what they have sent is counted anew in each turn.
      */
     private long heldWith(long batchBytes) {
-        return batchBytes + Math.max(query.bufferBytes() + batchBytes, reader.bufferedBytes());
+        return hasLastBatch ? batchBytes : batchBytes + Math.max(query.bufferBytes() + batchBytes, reader.bufferedBytes());
     }
 
     private long heldBack() {
@@ -244,8 +270,24 @@ final class ResponsePump {
         if (batch == null && !hasEnded()) {
             batch = order == null ? reader.poll() : order.poll();
             taken = batch == null ? taken : batch.after();
+            if (batch != null && batch.page().isOutsize()) {
+                onOutsize(batch);
+            }
         }
         return batch != null;
+    }
+
+    /** What else a page's streams would send meanwhile could not be held. */
+    private void onOutsize(Batch next) {
+        outsize = new OutsizePage(site, next, exchange::resume, () -> exchange.attempt(this::onEvicted));
+        if (query.isPage()) {
+            hasLastBatch = true;
+            reader.close();
+        }
+    }
+
+    private boolean awaitsTurn() {
+        return outsize != null && !outsize.hasItsTurn();
     }
 
     private boolean awaitsCheck(Batch next) {
@@ -262,20 +304,28 @@ final class ResponsePump {
 
     /** Returns whether the answer has come any further. */
     private boolean take(Batch from) throws IOException {
-        if (group != null && !group.mayTake(from)) {
+        if (group != null && !answer.isWithinExcerpt() && !group.mayTake(from)) {
             end(false);
             return false;
         }
         if (pageEnd != null) {
             pageEnd.onHeardOf(from.stream());
         }
-        JsonPageCache.Excerpt excerpt =
-                site.excerpts.of(from, taken, query.limit() - answer.changes(), query.format(), streams);
+        long most = query.limit() - answer.changes();
+        JsonPageCache.Excerpt excerpt = outsize == null
+                ? site.excerpts.of(from, taken, most, query.format(), streams)
+                : outsize.next(taken, most, query.format(), streams);
+        if (excerpt != null && outsize != null && outsize.isWithinExcerpt()) {
+            answer.sendPart(excerpt.text());
+            return true;
+        }
         if (excerpt != null) {
             answer.add(excerpt);
             taken = excerpt.last().position();
         }
-        batch = excerpt == null || excerpt.endsPage() ? null : from;
+        if (excerpt == null || excerpt.endsPage()) {
+            dropBatch();
+        }
         HandOff handOff = from.handOff();
         if (handOff != null) {
             places.put(
@@ -289,7 +339,9 @@ final class ResponsePump {
         }
         places.put(
                 from.stream(), ReadPosition.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
-        if (isFull()) {
+        if (endsSoon || (hasLastBatch && (batch == null || exchange.isStreaming()))) {
+            end(false);
+        } else if (isFull()) {
             end(batch == null && reader.isFinished() && !isAtHandOff());
         } else if (pageEnd != null && !query.untilNow() && answer.changes() > 0) {
             pageEnd.onBatch(reader.dates()
@@ -354,7 +406,9 @@ final class ResponsePump {
 
     private void onRefusal(BraidException refusal) throws IOException {
         refused = true;
-        if (query.isPage() && answer.changes() > 0 && (places.size() == 1 || refusal.isRetryable())) {
+        if (answer.isWithinExcerpt()) {
+            exchange.fail(refusal); // Which breaks the answer off.
+        } else if (query.isPage() && answer.changes() > 0 && (places.size() == 1 || refusal.isRetryable())) {
             end(false); // The refusal passes, or the next request begins with it.
         } else if (refusal.code() == ErrorCode.CURSOR_UNSAFE && group == null) {
             onUnsafe(refusal);
@@ -369,7 +423,7 @@ final class ResponsePump {
             return;
         }
         ended = true;
-        batch = null;
+        dropBatch();
         Cursor given = requireNonNullElse(answer.lastCursor(), reader.start().get(0));
         if (given.equals(place().cursor())) {
             answer.fail(refusal);
@@ -399,10 +453,13 @@ final class ResponsePump {
     }
 
     private void onDue(boolean hasNothing) throws IOException {
-        if (order != null && exchange.isWritable()) {
+        if (hasLastBatch && answer.changes() == 0) {
+            return; // An empty page would cost the reader its place in the queue, and what has been read for it.
+        }
+        if (order != null && !hasLastBatch && exchange.isWritable()) {
             order.onDue(hasNothing);
         }
-        if (order == null || !exchange.isWritable() || order.isDue()) {
+        if (order == null || hasLastBatch || !exchange.isWritable() || order.isDue()) {
             end(false);
         }
     }
@@ -420,6 +477,12 @@ final class ResponsePump {
 
     private void ifWritable(Exchange.Next<ReadPosition> send) throws IOException {
         if (exchange.isWritable()) {
+            ifBetweenChanges(send);
+        }
+    }
+
+    private void ifBetweenChanges(Exchange.Next<ReadPosition> send) throws IOException {
+        if (!answer.isWithinExcerpt()) {
             send.take(place());
         }
     }

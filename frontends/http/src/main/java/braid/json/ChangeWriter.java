@@ -3,6 +3,7 @@ package braid.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import braid.client.Scan;
 import braid.model.ChangeFormat;
 import braid.model.Header;
@@ -49,9 +50,19 @@ public final class ChangeWriter {
     private static final int ONLY_ASCII = 127;
     private static final int ANY_CHARACTER = 0;
 
+    /** Shorter strings take less room than a note of their place. */
+    private static final int LEFT_OUT_FROM_BYTES = 32;
+
+    /** Hears of the strings that are written empty. */
+    public interface Gaps {
+        /** The content belongs so many bytes after what the output has been given. */
+        void add(Bytes content, boolean isText, int unflushed);
+    }
+
     private final JsonGenerator json;
     private final CharsetDecoder decoder = UTF_8.newDecoder();
     private final CharBuffer decoded = CharBuffer.allocate(1024);
+    private @Nullable Gaps gaps;
     private long millis = -1;
     private SerializableString time = new SerializedString("");
 
@@ -62,6 +73,26 @@ public final class ChangeWriter {
     /** Returns the generator, for what goes between the changes, and to flush. */
     public JsonGenerator generator() {
         return json;
+    }
+
+    /** Has it leave the longer keys, values and headers of changes to {@link #writeSlice}. */
+    public void leaveOutStrings(Gaps listener) {
+        gaps = listener;
+    }
+
+    /** Writes the beginning of a string that was left out, from at most so many bytes, and returns the rest. */
+    public static Bytes writeSlice(Bytes content, boolean isText, int mostBytes, OutputStream out) throws IOException {
+        int length = Math.min(content.length(), mostBytes / 3 * 3); // Base64 then needs no padding.
+        while (isText && length < content.length() && (content.array()[content.offset() + length] & 0xC0) == 0x80) {
+            length--; // A character stays whole.
+        }
+        Bytes slice = content.slice(0, length);
+        ByteArrayOutputStream quoted = new ByteArrayOutputStream();
+        ChangeWriter writer = new ChangeWriter(quoted);
+        writer.writeString(slice, isText ? writer.charsIn(slice) : NOT_TEXT);
+        writer.json.close();
+        out.write(quoted.toByteArray(), 1, quoted.size() - 2);
+        return content.slice(length, content.length() - length);
     }
 
     public void write(Scan change, int stream, String cursor) throws IOException {
@@ -182,11 +213,26 @@ public final class ChangeWriter {
         int chars = charsIn(bytes);
         if (chars != NOT_TEXT) {
             json.writeFieldName(textName);
-            writeText(bytes, chars);
         } else {
             json.writeFieldName(binaryName);
+        }
+        writeString(bytes, chars);
+    }
+
+    private void writeString(Bytes bytes, int chars) throws IOException {
+        if (gaps != null && bytes.length() >= LEFT_OUT_FROM_BYTES) {
+            json.writeString("");
+            noteGap(gaps, bytes, chars != NOT_TEXT);
+        } else if (chars != NOT_TEXT) {
+            writeText(bytes, chars);
+        } else {
             json.writeBinary(bytes.array(), bytes.offset(), bytes.length());
         }
+    }
+
+    /** The gap is before the quote that was written last. */
+    private void noteGap(Gaps in, Bytes content, boolean isText) {
+        in.add(content, isText, json.getOutputBuffered() - 1);
     }
 
     private void writeText(Bytes text, int chars) throws IOException {
@@ -224,14 +270,23 @@ public final class ChangeWriter {
             headers.forEach(header -> byName.computeIfAbsent(header.name(), name -> new ArrayList<>())
                     .add(header));
             for (Map.Entry<String, List<Header>> named : byName.entrySet()) {
-                json.setHighestNonEscapedChar(
-                        hasUnicodeLineEnd(Bytes.utf8(named.getKey())) ? ONLY_ASCII : ANY_CHARACTER);
-                json.writeFieldName(named.getKey());
-                json.setHighestNonEscapedChar(ANY_CHARACTER);
+                writeHeaderName(named.getKey());
                 writeHeaderValues(named.getValue());
             }
         }
         json.writeEndObject();
+    }
+
+    private void writeHeaderName(String name) throws IOException {
+        Bytes bytes = Bytes.utf8(name);
+        if (gaps != null && bytes.length() >= LEFT_OUT_FROM_BYTES) {
+            json.writeFieldName("");
+            noteGap(gaps, bytes, true);
+        } else {
+            json.setHighestNonEscapedChar(hasUnicodeLineEnd(bytes) ? ONLY_ASCII : ANY_CHARACTER);
+            json.writeFieldName(name);
+            json.setHighestNonEscapedChar(ANY_CHARACTER);
+        }
     }
 
     private void writeHeaderValues(List<Header> ofOneName) throws IOException {
@@ -253,10 +308,11 @@ public final class ChangeWriter {
         }
         int chars = charsIn(value);
         if (chars != NOT_TEXT) {
-            writeText(value, chars);
+            writeString(value, chars);
         } else {
             json.writeStartObject();
-            json.writeBinaryField("base64", value.copy());
+            json.writeFieldName("base64");
+            writeString(value, chars);
             json.writeEndObject();
         }
     }

@@ -67,6 +67,7 @@ public final class MemoryBudget {
     private final AtomicLong work = new AtomicLong();
     private final FairShare workByAccount;
     private final RetryLine retries;
+    private final OutsizeRoom outsize;
     private final AtomicLong evictions = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
@@ -180,6 +181,7 @@ public final class MemoryBudget {
         this.workByAccount = new FairShare(ampleLimit / 4);
         // Less than what a large write leaves to others, or those behind one would keep it out.
         this.retries = new RetryLine(() -> limit.getAsLong() / 10, nanoClock);
+        this.outsize = new OutsizeRoom(() -> limit.getAsLong() / 2);
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
     }
@@ -249,6 +251,10 @@ public final class MemoryBudget {
      */
     public boolean admitsInTurn(String account, long requestBytes) {
         return admits(requestBytes) || (!hasWorkOf(account) && work.get() < limit() / 8 * 3);
+    }
+
+    public OutsizeRoom outsize() {
+        return outsize;
     }
 
     public RetryLine retries() {

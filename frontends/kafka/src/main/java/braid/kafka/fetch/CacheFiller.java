@@ -2,6 +2,9 @@ package braid.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.model.Piece;
+import braid.model.Limits;
+import braid.host.real.OutsizeRoom;
 import braid.client.Batch;
 import braid.client.Reader;
 import braid.client.Scan;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * compacted topic is gone, it reads the latest values instead, and ends where the history begins.
  */
 final class CacheFiller {
-    /** About the most that one holds, in its reader and its queue. */
+    /** About the most that one holds, in its reader and its queue, unless it has a turn for outsize pages. */
     static final long BYTES = 1 << 20;
 
     /** How much may gather, once encoded: what a consumer takes of a partition by default. */
@@ -51,9 +54,15 @@ final class CacheFiller {
     private final Loop loop;
     private final Encoder encoder;
     private final ReadAheads readAheads;
-    private final long openedFor;
     private final ArrayDeque<Batch> queue = new ArrayDeque<>();
     private long queuedBytes;
+    private long openedFor;
+
+    /** Its claim on the node's room for outsize pages, from when it meets one until it has encoded something. */
+    private OutsizeRoom.@Nullable Turn turn;
+
+    private long turnCameAt;
+    private boolean awaitsTurn;
 
     /** The position before the queue's first change. At first it may be below {@link #openedFor}. */
     private long position;
@@ -95,14 +104,16 @@ final class CacheFiller {
                     return needsAPlace() && readAheads.reserveFree(this) ? completedFuture(true) : startsRecently();
                 }),
                 this::begin,
-                refusal -> {
-                    readsValues = isCompactedAway(refusal);
-                    if (readsValues) {
-                        begin(false);
-                    } else {
-                        fail(refusal);
-                    }
-                });
+                refusal -> onNoStart(refusal, () -> begin(false)));
+    }
+
+    private void onNoStart(BraidException refusal, Runnable goOn) {
+        readsValues = isCompactedAway(refusal);
+        if (readsValues) {
+            goOn.run();
+        } else {
+            fail(refusal);
+        }
     }
 
     private void startAt(Offset start) {
@@ -175,7 +186,8 @@ final class CacheFiller {
                         .call(new ReadCompacted(partition.feed.id(), partition.stream, position))
                         .thenAccept(page -> {
                             partition.requireRecoveries(page.recoveries());
-                            values = page;
+                            long bytes = page.pieces().stream().mapToLong(Piece::rawBytes).sum();
+                            values = closed || (bytes > Limits.OUTSIZE_BYTES && !hasTurnFor(bytes)) ? null : page;
                             partition.onEnd(page.reached());
                         }),
                 read -> partition.onMore(Integer.MAX_VALUE),
@@ -224,6 +236,14 @@ final class CacheFiller {
         return queuedBytes >= QUEUE_BYTES && hasHadItsTurn() && partition.isCompacted();
     }
 
+    /** Returns whether it has got nowhere with the room for outsize pages, for which others are waiting. */
+    boolean holdsUpOthers() {
+        return turn != null
+                && !awaitsTurn
+                && turnCameAt < loop.nowMicros() - OutsizeRoom.STALL_MICROS
+                && turn.holdsUpOthers();
+    }
+
     boolean hasHadItsTurn() {
         return servingSince < loop.nowMicros() - TURN_MICROS;
     }
@@ -249,7 +269,16 @@ final class CacheFiller {
             into.expect(queuedBytes, queuedBytes >= QUEUE_BYTES || failure != null);
             return false;
         }
+        if (turn != null && position == wanted && isOutsizeNext() && !into.hasRoomFor(queuedBytes)) {
+            into.expect(queuedBytes, true); // The cache might have to drop it before the next fetch.
+            return false;
+        }
         encode();
+        if (turn != null
+                && position > openedFor
+                && queue.stream().noneMatch(batch -> batch.page().isOutsize())) {
+            endTurn();
+        }
         servingSince = position > openedFor ? Math.min(servingSince, usedAt) : servingSince;
         receive();
         return true;
@@ -257,10 +286,62 @@ final class CacheFiller {
 
     void close() {
         closed = true;
+        endTurn();
         readAheads.forget(this);
         partition.forget(this);
         if (reader != null) {
             reader.close();
+        }
+    }
+
+    private boolean isOutsizeNext() {
+        return queue.element().page().isOutsize();
+    }
+
+    /** Without a turn, it gives up all that it has read, and reads that anew once its turn has come. */
+    private boolean hasTurnFor(long rawBytes) {
+        if (turn != null) {
+            return true;
+        }
+        turn = partition.cache.broker.budget.outsize().ask(rawBytes, loop, this::onTurn);
+        turnCameAt = loop.nowMicros();
+        awaitsTurn = !turn.hasCome();
+        if (awaitsTurn) {
+            openedFor = position();
+            position = openedFor;
+            queue.clear();
+            queuedBytes = 0;
+            readAheads.onQueue(this, 0, false);
+            if (reader != null) {
+                reader.close();
+                reader = null;
+            }
+        }
+        return !awaitsTurn;
+    }
+
+    /** It waits for no place, since those who have one may be waiting for its room. */
+    private void onTurn() {
+        if (!awaitsTurn) {
+            return;
+        }
+        awaitsTurn = false;
+        turnCameAt = loop.nowMicros();
+        if (readsValues) {
+            read();
+        } else {
+            Futures.whenDone(
+                    loop,
+                    partition.find(Goal.OFFSET, openedFor).thenAccept(this::startAt),
+                    found -> read(),
+                    refusal -> onNoStart(refusal, this::read));
+        }
+    }
+
+    private void endTurn() {
+        if (turn != null) {
+            turn.close();
+            turn = null;
         }
     }
 
@@ -269,6 +350,9 @@ final class CacheFiller {
         try {
             for (Batch batch; reader != null && hasRoom() && (batch = reader.poll()) != null; ) {
                 partition.requireRecoveries(batch.cursor().recoveries());
+                if (batch.page().isOutsize() && !hasTurnFor(batch.page().rawBytes())) {
+                    return;
+                }
                 if (!batch.isEmpty()) {
                     queue.add(batch);
                     queuedBytes += sizeOf(batch);
@@ -280,12 +364,16 @@ final class CacheFiller {
         } catch (BraidException refusal) {
             fail(refusal);
         }
+        long unread = queuedBytes < QUEUE_BYTES || reader == null || closed ? 0 : reader.bufferedBytes();
+        if (unread > Limits.OUTSIZE_BYTES && failure == null && !hasTurnFor(unread)) {
+            return;
+        }
         if (!closed) {
             boolean caughtUp = queuedBytes <= REMNANT_BYTES && queuedEnd >= partition.end();
             if (caughtUp) {
                 partition.cache.forget(this); // It is live now, and takes no more turns.
             }
-            readAheads.onQueue(this, partition.cache.isFurther(this) ? 0 : queuedBytes, caughtUp);
+            readAheads.onQueue(this, turn != null || partition.cache.isFurther(this) ? 0 : queuedBytes, caughtUp);
         }
         if (queuedBytes > before) {
             partition.onMore(hasRoom() && position >= openedFor ? queuedBytes - before : Integer.MAX_VALUE);
@@ -340,6 +428,7 @@ final class CacheFiller {
     private void encodeValues(CompactedPage page) {
         CompactedBatches.add(partition, position, page);
         values = null;
+        endTurn();
         position = page.reached();
         servingSince = Math.min(servingSince, usedAt);
         if (page.isLast()) {

@@ -2,6 +2,7 @@ package braid.kafka.fetch;
 
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
+import braid.model.Limits;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +52,9 @@ final class Chunk {
         return size() > RECORD_BATCH_OVERHEAD;
     }
 
-    /** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain. */
+    /** Returns what a consumer is sent. One that was compressed before its feed changed its codec goes out plain, and so does an outsize one, which would take several copies. */
     ByteBuf bytesFor(BatchCodec.@Nullable Choice choice, BatchCache cache) {
-        if (choice == null || size() < choice.leastBytes()) {
+        if (choice == null || size() < choice.leastBytes() || size() > Limits.OUTSIZE_BYTES) {
             return plain;
         }
         if (codec == null) {

@@ -65,6 +65,11 @@ public final class Chunks implements BaseRecords {
         return !cutShort;
     }
 
+    /** Returns whether a chunk of this size, which is not compressed, would be taken. */
+    boolean hasRoomFor(long size) {
+        return (takesAnyFirst && bytes == 0) || (bytes + size <= maxBytes && plainBytes + size <= maxPlainBytes);
+    }
+
     int plainBytes() {
         return plainBytes;
     }

@@ -11,7 +11,6 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.nio.ByteBuffer;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -30,8 +29,12 @@ final class Encoder {
     private static final Bytes SEQUENCE = Bytes.utf8("braid.sequence");
     private static final Bytes ROOM_FOR_HEADER = Bytes.of(new byte[RECORD_BATCH_OVERHEAD]);
 
-    private final ByteWriter batch = new ByteWriter();
+    /** A value that fills a batch by itself stays where it is until {@link #finish}, which must come before its bytes change. */
+    private final ByteWriter batch = ByteWriter.gathering(CacheFiller.CHUNK_BYTES);
+
+    /** What comes before a record's value, and after it. */
     private final ByteWriter record = new ByteWriter();
+
     private final ByteWriter ownHeaders = new ByteWriter();
     private final byte[] digits = new byte[20];
     private boolean addsHeaders = true;
@@ -71,10 +74,17 @@ final class Encoder {
         lastOffsetDelta = offsetDelta;
         count++;
         writeField(record, change.array(), change.keyOffset(), change.hasKey() ? change.keyLength() : NULL);
-        writeField(record, change.array(), change.valueOffset(), change.valueLength());
+        record.writeSigned(change.valueLength());
+        int valueAt = record.size();
+        int valueBytes = Math.max(0, change.valueLength());
         writeHeaders(change, of, partition, sequence);
-        batch.writeSigned(record.size());
-        batch.writeRaw(record.view());
+        byte[] around = record.view().array();
+        batch.writeSigned(record.size() + (long) valueBytes);
+        batch.writeRaw(around, 0, valueAt);
+        if (valueBytes > 0) {
+            batch.writeShared(new Bytes(change.array(), change.valueOffset(), valueBytes));
+        }
+        batch.writeRaw(around, valueAt, record.size() - valueAt);
     }
 
     int size() {
@@ -93,9 +103,10 @@ final class Encoder {
             firstMillis = RecordBatch.NO_TIMESTAMP;
             latestMillis = RecordBatch.NO_TIMESTAMP;
         }
-        byte[] bytes = batch.view().array();
+        ByteBuf whole = allocator.buffer(batch.size());
+        batch.parts().forEach(part -> whole.writeBytes(part.array(), part.offset(), part.length()));
         DefaultRecordBatch.writeHeader(
-                ByteBuffer.wrap(bytes),
+                whole.nioBuffer(),
                 firstOffset,
                 lastOffsetDelta,
                 batch.size(),
@@ -112,9 +123,10 @@ final class Encoder {
                 /* isDeleteHorizonSet= */ false,
                 RecordBatch.NO_PARTITION_LEADER_EPOCH,
                 count);
-        ByteBuf whole = allocator.buffer(batch.size()).writeBytes(bytes, 0, batch.size());
         count = 0;
         batch.clear();
+        record.clear();
+        ownHeaders.clear();
         return whole;
     }
 

@@ -287,7 +287,7 @@ final class Partition {
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
         fillers.stream()
-                .filter(filler -> filler.isUnused() || filler.mayGoStale())
+                .filter(filler -> filler.isUnused() || filler.mayGoStale() || filler.holdsUpOthers())
                 .toList()
                 .forEach(CacheFiller::close);
         wake();

@@ -105,7 +105,7 @@ final class TimeSearch {
                                 .readUntilNow(feed, stream, start.stamp())
                                 .thenCompose(reader -> new TimeSearch(
                                                 start, call.context().deletedBelow(feed, stream), goal, millis)
-                                        .read(reader, call.broker().loop)));
+                                        .read(reader, call.broker().cache)));
     }
 
     /**
@@ -174,12 +174,12 @@ final class TimeSearch {
                 : CompletableFuture.failedFuture(error);
     }
 
-    private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, Loop loop) {
-        Loop.Timer deadline = loop.schedule(Caller.CALL_TIMEOUT.toMillis() * 1000, this::giveUp);
+    private CompletableFuture<ListOffsetsPartitionResponse> read(Reader reader, BatchCache cache) {
+        Loop.Timer deadline = cache.loop.schedule(Caller.CALL_TIMEOUT.toMillis() * 1000, this::giveUp);
         reader.onReady(() -> {
             try {
                 for (Batch batch; !found.isDone() && (batch = reader.poll()) != null; ) {
-                    search(batch.scan());
+                    search(batch.scan(cache.pages, batch.after()));
                 }
                 if (reader.isFinished()) {
                     found.complete(new ListOffsetsPartitionResponse());
