@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.model.Limits;
 import braid.journal.RecordAddress;
 import braid.wire.Bytes;
 import java.io.IOException;
@@ -26,7 +27,11 @@ final class Bodies {
         return bodies;
     }
 
+    /** An outsize body is read alone, or a small neighbour would keep it in memory uncounted. */
     private static boolean isNear(StoredPiece before, StoredPiece next) {
+        if (Math.max(before.length(), next.length()) > Limits.OUTSIZE_BYTES) {
+            return false;
+        }
         long gap = next.address() - before.address() - before.length();
         return before.isLent()
                 ? next.isLent() && gap >= 0 && gap <= MOST_SKIPPED_BYTES
