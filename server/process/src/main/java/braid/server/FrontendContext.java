@@ -13,12 +13,14 @@ import braid.model.BraidException;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.ShardMap;
+import braid.model.Token;
 import braid.node.Node;
 import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
+import braid.protocol.Use;
 import braid.protocol.WriteProtocol.EarlierBatches;
 import braid.shard.loss.Confirmations;
 import braid.shard.move.InheritedSessions.ReadEarlierBatches;
@@ -165,6 +167,11 @@ public final class FrontendContext {
     public void onProducerLeft(int connection, BitSet intakes) {
         NodeContext node = shared.node.context();
         node.loop().execute(() -> ProducerRoster.announceDeparture(node, connection, intakes));
+    }
+
+    /** Counts what a token has read from a frontend's own cache. */
+    public void onRead(Token reader, long bytes) {
+        tenants().count(Use.Resource.READS, Use.Tenant.token(reader.name()), bytes, false);
     }
 
     public Tenants tenants() {
