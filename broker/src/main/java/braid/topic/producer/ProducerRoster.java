@@ -9,6 +9,7 @@ import braid.wire.Message;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -38,9 +39,15 @@ public final class ProducerRoster {
     }
 
     /** Returns an id, and tells the nodes that can have a section's intake. */
-    public long begin() {
+    public CompletableFuture<Long> begin(boolean hasTurn) {
+        return hasTurn
+                ? ProducerIds.nextInTurn(context).thenApply(this::announce)
+                : CompletableFuture.completedFuture(
+                        announce(ProducerIds.next(context.loop().random(), context.catalog())));
+    }
+
+    private long announce(long id) {
         Catalog catalog = context.catalog();
-        long id = ProducerIds.next(context.loop().random(), catalog);
         int step = KafkaProtocol.sectionSize(catalog.foundingShards());
         tell(
                 context,
