@@ -1,8 +1,8 @@
 package braid.client;
 
-import braid.model.Limits;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;

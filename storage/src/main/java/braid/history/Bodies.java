@@ -1,7 +1,7 @@
 package braid.history;
 
-import braid.model.Limits;
 import braid.journal.RecordAddress;
+import braid.model.Limits;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,18 +1,18 @@
 package braid.history;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Optional;
-import braid.readiness.RunCollector;
-import braid.model.Piece;
 import braid.host.HeapShare;
 import braid.host.Host;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.Piece;
+import braid.readiness.RunCollector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**

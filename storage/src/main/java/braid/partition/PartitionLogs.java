@@ -3,10 +3,10 @@ package braid.partition;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.host.Heap;
 import braid.history.History;
 import braid.history.Journaled;
 import braid.history.Manifest;
+import braid.host.Heap;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -170,7 +170,9 @@ public final class PartitionLogs {
         boolean staysInMemory = Piece.outsizeBytesOf(pieces) <= heap.heapBytes() / LAST_WINDOW_PART_OF_HEAP;
         return history.seal(pieces, live.endPositionsAfter(windowAfter), journaled, endFile)
                 .thenApply(manifest -> {
-                    live.forgetThrough(Math.max(staysInMemory ? windowAfter : manifest.through(), history.trims().highest()));
+                    live.forgetThrough(Math.max(
+                            staysInMemory ? windowAfter : manifest.through(),
+                            history.trims().highest()));
                     return manifest;
                 });
     }

@@ -35,7 +35,8 @@ public final class Storage {
 
     /** Opens a shard's logs, empty or from the result of a {@link PartitionLogs#seal}. Does not wait for the disk. */
     public PartitionLogs open(int shard, @Nullable Bytes state) {
-        return new PartitionLogs(archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits, host);
+        return new PartitionLogs(
+                archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits, host);
     }
 
     /** Returns the clock on which the files' endings are noted. */

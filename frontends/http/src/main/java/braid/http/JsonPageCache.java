@@ -130,8 +130,7 @@ final class JsonPageCache {
         return made;
     }
 
-    static void write(
-            ChangeWriter writer, Scan change, int stream, String cursor, Query.Format format, boolean first)
+    static void write(ChangeWriter writer, Scan change, int stream, String cursor, Query.Format format, boolean first)
             throws IOException {
         JsonGenerator json = writer.generator();
         json.writeRaw(

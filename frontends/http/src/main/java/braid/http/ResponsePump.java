@@ -259,7 +259,9 @@ final class ResponsePump {
      * only for a page, which waits for no socket, so what they have sent is counted anew in each turn.
      */
     private long heldWith(long batchBytes) {
-        return hasLastBatch ? batchBytes : batchBytes + Math.max(query.bufferBytes() + batchBytes, reader.bufferedBytes());
+        return hasLastBatch
+                ? batchBytes
+                : batchBytes + Math.max(query.bufferBytes() + batchBytes, reader.bufferedBytes());
     }
 
     private long heldBack() {

@@ -3,9 +3,6 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
-import braid.protocol.ErasureProtocol.ErasureState;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -14,6 +11,7 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.model.Header;
 import braid.model.Limits;
+import braid.protocol.ErasureProtocol.ErasureState;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -27,9 +25,11 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -173,9 +173,11 @@ final class LargeValues {
                 got.addAll(ofPage);
                 String feed = "/v1/feeds/" + table;
                 if (page.has("commit")) {
-                    next = post(feed + "/pages?group=" + group, page.get("commit").toString());
+                    next = post(
+                            feed + "/pages?group=" + group, page.get("commit").toString());
                 } else if (page.has("worker")) {
-                    next = request(feed + "/changes?group=" + group + "&worker=" + page.get("worker").asText());
+                    next = request(feed + "/changes?group=" + group + "&worker="
+                            + page.get("worker").asText());
                 }
             } catch (IOException broken) {
                 requireCut(broken);
@@ -187,11 +189,9 @@ final class LargeValues {
     /** Reads as a stock consumer, from where a search by time leads. */
     List<String> readOverKafka() throws IOException {
         List<String> got = new ArrayList<>();
-        Map<String, Object> settings = Map.of(
-                "bootstrap.servers",
-                nodes.cluster.kafkaAddress(0),
-                "default.api.timeout.ms",
-                (int) PATIENCE.toMillis());
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", nodes.cluster.kafkaAddress(0), "default.api.timeout.ms", (int)
+                        PATIENCE.toMillis());
         try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             Map<TopicPartition, Long> times = consumer.partitionsFor(table).stream()
                     .collect(Collectors.toMap(each -> new TopicPartition(table, each.partition()), each -> 1L));
@@ -244,7 +244,9 @@ final class LargeValues {
         for (JsonNode change : answer.has("op") ? List.of(answer) : answer.path("changes")) {
             List<Header> headers = new ArrayList<>();
             for (var header : change.get("headers").properties()) {
-                headers.add(new Header(header.getKey(), bytesOf(header.getValue(), header.getValue().get("base64"))));
+                headers.add(new Header(
+                        header.getKey(),
+                        bytesOf(header.getValue(), header.getValue().get("base64"))));
             }
             Bytes value = bytesOf(change.path("value"), change.get("value_base64"));
             got.add(digestOf(change.get("key").asText(), value, headers));

@@ -2,16 +2,16 @@ package braid.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.model.Piece;
-import braid.model.Limits;
-import braid.host.real.OutsizeRoom;
 import braid.client.Batch;
 import braid.client.Reader;
 import braid.client.Scan;
 import braid.host.Loop;
+import braid.host.real.OutsizeRoom;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.Piece;
 import braid.model.Stamps;
 import braid.protocol.CompactedProtocol.CompactedPage;
 import braid.protocol.CompactedProtocol.ReadCompacted;
@@ -186,7 +186,9 @@ final class CacheFiller {
                         .call(new ReadCompacted(partition.feed.id(), partition.stream, position))
                         .thenAccept(page -> {
                             partition.requireRecoveries(page.recoveries());
-                            long bytes = page.pieces().stream().mapToLong(Piece::rawBytes).sum();
+                            long bytes = page.pieces().stream()
+                                    .mapToLong(Piece::rawBytes)
+                                    .sum();
                             values = closed || (bytes > Limits.OUTSIZE_BYTES && !hasTurnFor(bytes)) ? null : page;
                             partition.onEnd(page.reached());
                         }),
