@@ -6,7 +6,7 @@
 
 **Cause.** Salvage knew only history and the log. It did not apply a replica's erasures either.
 
-**Fix.** `ShardHoldings` says what a replica holds: values as far as a table is trimmed, then history, then the log, all as the erasures leave them. The comparison, lost files and `--all` ask it. A replica that was still copying a merged file gives the files that it replaces, and says that it may lack some.
+**Fix.** `ShardHoldings` says what a replica holds: values as far as a table is trimmed, then history, then the log, all as the erasures leave them. The comparison, lost files and `--all` ask it. A replica that was still copying a merged file gives the files that it replaces, and says that it may lack some. A shard that starts empty is noted in the catalog, and its tables have no snapshot until they are declared complete.
 
 **Cost.** A lost file can be as large as the table, and its replica stays set aside until there is room. Deletes that had left both history and values are gone, and the command says so.
 

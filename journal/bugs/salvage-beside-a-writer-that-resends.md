@@ -10,4 +10,4 @@
 
 **Cost.** A mark does not name its tables, so `put` also asks about other writers' lines in the same shard and time. Lost files of 0.7.0 have no such stamp.
 
-**Tests.** `LostValuesTest.onlyTheChangesUpToANamedWritersLastOneMayBeSentAgain`, `TrimmedSalvageTest.aLineThatANamedWriterMaySendAgainIsNotSavedUnasked`.
+**Tests.** `LostValuesTest.onlyTheChangesUpToANamedWritersLastOneMayBeSentAgain`, `TrimmedSalvageTest.aLineThatANamedWriterMaySendAgainIsNotSavedUnasked`, and `SourceCommandsTest` for the refusal.

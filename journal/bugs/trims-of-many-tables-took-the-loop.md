@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `ManyTablesTrimsTest`, which counts allocations and not time.
+**Tests.** `ManyTablesTrimsTest`, which counts allocations and not time, for the pending trims. The size limit's wasted work allocated nothing and has no counter, so only the run on real nodes shows that part.

@@ -2,6 +2,7 @@ package braid.compaction;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.EmptyStart;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
@@ -341,6 +342,10 @@ final class SnapshotService {
         }
         if (!values.areKept(catalog)) {
             return CompletableFuture.failedFuture(notKept(values.nameIn(catalog)));
+        }
+        BraidException emptied = EmptyStart.refusalOfSnapshot(values.shard().id(), values.table(), catalog);
+        if (emptied != null) {
+            return CompletableFuture.failedFuture(emptied);
         }
         Gap gap = values.gapAt(point, catalog);
         if (gap != null && gap.isKeyless()) {

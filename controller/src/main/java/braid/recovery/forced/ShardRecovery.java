@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import braid.model.ShardRange;
+import braid.catalog.EmptyStart;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
@@ -169,6 +171,15 @@ public final class ShardRecovery {
         return steps.isEmpty() ? completedFuture(new Done()) : context.leaders().callOnce(new RecordRecoveries(steps));
     }
 
+    /** A successor that has not begun has nothing to lose. */
+    private void noteIfEmpty(Draft draft, Recovered step) {
+        ShardRange range = step.shard() == Catalog.SHARD ? null : catalog.shardMap().range(step.shard());
+        boolean hasServed = step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard());
+        if (range != null && step.lastTerm() == 0 && hasServed && AdoptedVersion.in(catalog) >= 9) {
+            draft.put(EmptyStart.KIND, step.shard(), new EmptyStart(range, catalog.edition().version()));
+        }
+    }
+
     private void record(Draft draft, List<Recovered> steps) {
         int number = catalog.recoveries().size();
         long shift = Catalog.Recovery.newShift(catalog, context.loop());
@@ -185,6 +196,7 @@ public final class ShardRecovery {
                                 .amid(catalog.shardMap(), this::hasNotBegun),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
+                noteIfEmpty(draft, step);
                 draft.put(
                         Schema.TAKEOVER,
                         shard,

@@ -64,6 +64,7 @@ public final class CatalogLines {
             "dates/",
             "doubt/",
             "emptied/",
+            "empty-start/",
             "eras/",
             "first-token/",
             "ids/",

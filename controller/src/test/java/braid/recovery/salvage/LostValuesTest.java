@@ -2,6 +2,9 @@ package braid.recovery.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import braid.client.Start;
+import braid.client.ReadOptions;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -77,6 +80,24 @@ class LostValuesTest {
 
         assertThat(ReturningNodes.salvage(cluster, 1).keys().get("customers"))
                 .containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void aShardThatStartsEmptyHasNoSnapshotUntilItsTableIsDeclaredComplete() {
+        TestCluster six = TestCluster.of(6);
+        six.await(six.admin.keepingLatest().createTable("customers", 48));
+        six.write("customers", "key", 100);
+        six.kill(3, 4, 5);
+        six.runFor(4_000);
+        BraidClient client = six.connect(0);
+        six.await(ForcedRecovery.ofAll(client.admin()));
+        six.await(client.admin().keepingLatest().createTable("later", 48));
+        ReadOptions snapshot = ReadOptions.feed("customers").from(Start.snapshot()).untilNow();
+
+        assertThatThrownBy(() -> six.read(snapshot)).hasMessageContaining("started shard");
+        assertThat(six.read(ReadOptions.feed("later").from(Start.snapshot()).untilNow())).isEmpty();
+        six.await(client.admin().declareComplete("customers"));
+        assertThat(six.read(snapshot)).hasSizeBetween(1, 99);
     }
 
     @Test

@@ -53,6 +53,12 @@ final class SourceCommandsTest extends SourceFixture {
         catchUp("shop");
         assertThat(changes("shop.public.orders")).hasSize(4);
 
+        Path salvage = Files.writeString(
+                passwordFile.resolveSibling("salvage.jsonl"),
+                "{\"key\": \"9\", \"value\": \"gone\", \"salvaged\": \"0/7/1/0/1/0/0/0/1\"}");
+        shell.run("put", "shop.public.orders", "--file", salvage, "--doubtful", "save")
+                .failedWith(ErrorCode.CONFLICT, "braid source repair shop");
+
         assertThat(shell.run("source", "pause", "shop").succeeded()).contains("paused");
         sql("insert into orders values (3); delete from orders where id = 3");
         await("the held log", () -> status().progress().heldWalBytes() > 0);

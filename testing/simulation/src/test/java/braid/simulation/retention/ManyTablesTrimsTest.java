@@ -3,14 +3,12 @@ package braid.simulation.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Admin;
-import braid.config.NodeConfig.Policy;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.Story;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,22 +19,6 @@ class ManyTablesTrimsTest extends Story {
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     @Test
-    void aSizeLimitCostsLittleMoreThanTheWritesThatReachIt() {
-        start(new Plan(3, 4, Policy.DEFAULT, tuning(16_384, 8, 1_024, 64 << 10)), 20, 1);
-        Admin admin = cluster.operator.admin();
-        createTables(admin);
-        long unlimited = allocatedBy(() -> writeFor(10, TABLES));
-        long stored = node(0).node().shards().storage().bytesStored();
-        world.await(admin.previewSettings(null, stored, null).thenCompose(admin::changeSettings));
-        writeFor(10, TABLES);
-
-        long limited = allocatedBy(() -> writeFor(10, TABLES));
-
-        assertThat(node(0).node().shards().storage().bytesStored()).isLessThan(stored * 3 / 2);
-        assertThat(limited).isLessThan(4 * unlimited);
-    }
-
-    @Test
     void trimsThatWaitForFlushesCostNoMoreAsTheyPileUp() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(4)), SMALL), 20, 1);
         createTables(cluster.operator.admin().keepingLatest());
@@ -45,11 +27,11 @@ class ManyTablesTrimsTest extends Story {
                 wire.accept(envelope, 0);
             }
         });
-        writeFor(10, 1);
-        long early = allocatedBy(() -> writeFor(10, 1));
-        writeFor(40, 1);
+        writeFor(10);
+        long early = allocatedBy(() -> writeFor(10));
+        writeFor(40);
 
-        long late = allocatedBy(() -> writeFor(10, 1));
+        long late = allocatedBy(() -> writeFor(10));
 
         assertThat(SimCluster.shardOn(node(0), 0).logs().history().trimmedThrough())
                 .isZero();
@@ -61,13 +43,9 @@ class ManyTablesTrimsTest extends Story {
         IntStream.range(0, TABLES).forEach(table -> world.await(admin.createTable("table" + table, 8, "", 1)));
     }
 
-    private void writeFor(int seconds, int tables) {
+    private void writeFor(int seconds) {
         for (int i = 0; i < seconds; i++) {
-            world.await(CompletableFuture.allOf(IntStream.range(0, tables)
-                    .mapToObj(table -> cluster.operator
-                            .writer()
-                            .put("table" + table, "key" + world.random().nextInt(), world.noise(300)))
-                    .toArray(CompletableFuture[]::new)));
+            world.await(cluster.operator.writer().put("table0", "key" + i, world.noise(300)));
             pass(1);
         }
     }

@@ -105,9 +105,9 @@ class TableLifetimesTest extends Story {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLongFloodErasesNothingOfASmallTableWithManyPartitions(boolean isStillWritten) {
-        start(new Plan(3, 2, new Policy(Duration.ofDays(1), 800_000, Policy.DEFAULT.replaceAfter()), SMALL), 20_000, 1);
+        start(new Plan(3, 2, new Policy(Duration.ofDays(1), 400_000, Policy.DEFAULT.replaceAfter()), SMALL), 20_000, 1);
         world.await(admin().createTable("clicks", 20, "", 1));
-        int saved = save(1_500, i -> "key" + i).size();
+        int saved = save(3_000, i -> "key" + i).size();
 
         for (int i = 0; i < 400; i++) {
             click(40);
@@ -117,19 +117,26 @@ class TableLifetimesTest extends Story {
         pass(10);
 
         assertThat(read("orders", Start.afterStamp(0))).hasSize(saved);
-        assertThat(historyBytes()).isLessThan(800_000);
+        assertThat(historyBytes()).isLessThan(400_000);
         node(0).host.crash();
         node(0).host.disk().wipe();
         node(0).restart();
         awaitHealth();
         pass(20);
-        assertThat(historyBytes()).isLessThan(800_000);
+        assertThat(historyBytes()).isLessThan(400_000);
         assertThat(read("orders", Start.afterStamp(0))).hasSize(saved);
     }
 
     @Test
     void trimsGoOnWhileAnotherTablesRuleKeepsChanging() {
         startWithClicks(Policy.DEFAULT, A_MINUTE);
+        for (SimNode node : cluster.nodes) { // So that they vote at different moments of each second.
+            node.host.kill();
+            long now = world.nowMicros();
+            world.runFor(1_000_000 - now % 1_000_000 + node.id() * 330_000L);
+            node.restart();
+            awaitHealth();
+        }
 
         for (int i = 0; i < 900; i++) {
             world.await(admin().changeRetention(
