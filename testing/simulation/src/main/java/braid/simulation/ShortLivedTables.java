@@ -2,6 +2,9 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import braid.simulation.check.Loss;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.client.Admin;
@@ -206,6 +209,51 @@ final class ShortLivedTables implements Readers {
         if (keepValues) {
             verifySnapshot();
         }
+        Loss loss = cluster.history.loss();
+        if (loss != null) {
+            verifySalvage(loss, "invoices", Start.earliest());
+            if (keepValues) {
+                verifySalvage(loss, "clicks", Start.snapshot());
+            }
+        }
+    }
+
+    /** All nodes have returned, so each acknowledged key is in the table or in a lost file, also if only its latest value was left. */
+    private void verifySalvage(Loss loss, String name, Start from) {
+        int id = mixed.tables().stream()
+                .filter(table -> table.name().equals(name))
+                .findAny()
+                .orElseThrow()
+                .id();
+        Set<String> missing = sent.stream()
+                .filter(write -> write.table.equals(name) && !write.outcome.isCompletedExceptionally())
+                .map(Sent::key)
+                .filter(key -> !loss.excuses(id, key))
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (missing.isEmpty()) {
+            return;
+        }
+        try (Reader reader = cluster.world.await(
+                client.openReader(ReadOptions.feed(name).from(from).untilNow()))) {
+            cluster.await(
+                    "a reader of " + name + " to reach the end",
+                    () -> {
+                        for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                            batch.forEach(change -> missing.remove(change.keyText()));
+                        }
+                        return reader.isFinished();
+                    },
+                    this::toString);
+        } catch (BraidException refusal) {
+            // The operator is told of an incomplete snapshot, and a trim may overtake a whole one.
+            check(
+                    name.equals("clicks")
+                            && (refusal.code() == ErrorCode.CONFLICT || refusal.code() == ErrorCode.CURSOR_EXPIRED),
+                    "A table could not be read after a loss",
+                    refusal);
+            return;
+        }
+        check(missing.isEmpty(), "Acknowledged keys are in no table and no lost file", name, missing);
     }
 
     /** Trims may go on for a moment, and expire the first attempts. */

@@ -35,6 +35,7 @@ public final class Loss {
     private final BitSet endedBeforeRecovery = new BitSet();
     private final List<Notice> notices = new ArrayList<>();
     private final Map<Write, Set<Position>> salvaged = new HashMap<>();
+    private final Map<Integer, Set<String>> salvagedKeys = new HashMap<>();
     private long endedAt = Write.NEVER;
     private long lastShardAt;
     private boolean traceless;
@@ -82,6 +83,15 @@ public final class Loss {
     /** An operator has got a write out of the folder of a node that a recovery had left out. */
     public void onSalvaged(Write write, Position position) {
         salvaged.computeIfAbsent(write, first -> new HashSet<>()).add(position);
+    }
+
+    public void onKeySalvaged(int table, String key) {
+        salvagedKeys.computeIfAbsent(table, first -> new HashSet<>()).add(key);
+    }
+
+    /** Returns whether a write to a table with checks of its own may be missing from the cluster. A restore keeps no trace. */
+    public boolean excuses(int table, String key) {
+        return isRestore() || salvagedKeys.getOrDefault(table, Set.of()).contains(key);
     }
 
     /** All nodes have returned, so what forced recoveries took was there to be salvaged, and nothing else was. */
