@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Finds the files of latest values on this node that may still have an erased value. */
@@ -24,16 +25,17 @@ public final class ErasedValueFiles {
     }
 
     /**
-     * Returns whether there is any such file of some tables, on the disk or on its way here.
+     * Returns whether there is any such file of some tables and shards, on the disk or on its way here.
      *
      * @param checkpoints for each shard, a stamp that follows the erasures, and that this node's replica has applied
      */
-    public CompletableFuture<Boolean> remain(Collection<Integer> tables, Map<Integer, Long> checkpoints) {
+    public CompletableFuture<Boolean> remain(
+            Collection<Integer> tables, IntPredicate ofShards, Map<Integer, Long> checkpoints) {
         List<ValueFile.Name> coming = copier.underWay();
         return folder.worker()
                 .submit(this::namesOnDisk)
                 .thenApply(names -> Stream.concat(coming.stream(), names.stream())
-                                .filter(name -> tables.contains(name.table()))
+                                .filter(name -> tables.contains(name.table()) && ofShards.test(name.shard()))
                                 .anyMatch(name -> isLeftOver(name, checkpoints.getOrDefault(name.shard(), Stamps.NONE)))
                         || shards.all().stream()
                                 .anyMatch(shard -> tables.stream()

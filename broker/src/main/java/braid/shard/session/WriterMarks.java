@@ -17,6 +17,7 @@ import braid.protocol.NamedWriterProtocol.ShardMarks;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.NamedWriterProtocol.WriterInfo;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.RegisterRoom.Limit;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -128,6 +129,18 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         return update(puts).thenCompose(stamp -> afterEarlierBatches(request));
     }
 
+    /** Returns the bid that has the claim at home, unless its opening has settled the name. */
+    @Nullable
+    Bid unsettledBid() {
+        Claim held = claim();
+        if (held == null || !isHome() || !Life.existsIn(shard.registers().version())) {
+            return null;
+        }
+        boolean isSettled = Life.idOf(held.life) != Life.NONE
+                && held.bid.history() == (held.gaps == null ? 0 : held.gaps.history());
+        return isSettled ? null : held.bid;
+    }
+
     /** All who work on one bid come to the same life, so a late copy of this removes nothing that the epoch has saved. */
     CompletableFuture<NameHeld> settle(SettleName request) {
         Claim held = claim();
@@ -160,18 +173,18 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     /** A deposed leader may lack the claim or a checkpoint, so only one that has committed an entry since says that they are lost. */
-    CompletableFuture<Long> save(SaveCheckpoint request) {
+    CompletableFuture<Long> save(SaveCheckpoint request, Limit limit) {
         try {
-            return store(request);
+            return store(request, limit);
         } catch (BraidException refusal) {
             if (refusal.code() != ErrorCode.WRITER_FORGOTTEN) {
                 throw refusal;
             }
-            return shard.close(Stamps.NONE).thenCompose(closed -> store(request));
+            return shard.close(Stamps.NONE).thenCompose(closed -> store(request, limit));
         }
     }
 
-    private CompletableFuture<Long> store(SaveCheckpoint request) {
+    private CompletableFuture<Long> store(SaveCheckpoint request, Limit limit) {
         Claim claim = require(request.epoch());
         Saved last = saved();
         boolean isFirst = last == null || last.epoch != request.epoch();
@@ -183,7 +196,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             Saved next = new Saved(request.epoch(), request.number(), claim.bid.history(), request.checkpoint());
             puts.add(new Put(CHECKPOINTS + name, Put.ANY, Records.encode(Saved.class, next)));
         }
-        return update(puts);
+        return update(puts, limit);
     }
 
     /** Removes the checkpoint and the marks, and unless it is to be kept the claim. */
@@ -339,7 +352,11 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     private CompletableFuture<Long> update(List<Put> puts) {
-        return shard.update(puts)
+        return update(puts, Limit.QUOTA);
+    }
+
+    private CompletableFuture<Long> update(List<Put> puts, Limit limit) {
+        return shard.update(puts, limit)
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
                         ? Futures.refused(ErrorCode.BUSY, "Another request for the writer '" + name + "' came first.")
                         : CompletableFuture.failedFuture(error));
