@@ -2,8 +2,8 @@ package braid.compaction;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.catalog.EmptyStart;
 import braid.catalog.Catalog;
+import braid.catalog.EmptyStart;
 import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.ExportValues;

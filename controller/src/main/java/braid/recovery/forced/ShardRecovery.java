@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
-import braid.model.ShardRange;
-import braid.catalog.EmptyStart;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
+import braid.catalog.EmptyStart;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -27,6 +26,7 @@ import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardRange;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.FindSilentNodes;
@@ -173,10 +173,14 @@ public final class ShardRecovery {
 
     /** A successor that has not begun has nothing to lose. */
     private void noteIfEmpty(Draft draft, Recovered step) {
-        ShardRange range = step.shard() == Catalog.SHARD ? null : catalog.shardMap().range(step.shard());
+        ShardRange range =
+                step.shard() == Catalog.SHARD ? null : catalog.shardMap().range(step.shard());
         boolean hasServed = step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard());
         if (range != null && step.lastTerm() == 0 && hasServed && AdoptedVersion.in(catalog) >= 9) {
-            draft.put(EmptyStart.KIND, step.shard(), new EmptyStart(range, catalog.edition().version()));
+            draft.put(
+                    EmptyStart.KIND,
+                    step.shard(),
+                    new EmptyStart(range, catalog.edition().version()));
         }
     }
 

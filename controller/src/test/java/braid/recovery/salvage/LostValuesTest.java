@@ -1,13 +1,13 @@
 package braid.recovery.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import braid.client.Start;
-import braid.client.ReadOptions;
+
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.model.Feed;
@@ -92,10 +92,12 @@ class LostValuesTest {
         BraidClient client = six.connect(0);
         six.await(ForcedRecovery.ofAll(client.admin()));
         six.await(client.admin().keepingLatest().createTable("later", 48));
-        ReadOptions snapshot = ReadOptions.feed("customers").from(Start.snapshot()).untilNow();
+        ReadOptions snapshot =
+                ReadOptions.feed("customers").from(Start.snapshot()).untilNow();
 
         assertThatThrownBy(() -> six.read(snapshot)).hasMessageContaining("started shard");
-        assertThat(six.read(ReadOptions.feed("later").from(Start.snapshot()).untilNow())).isEmpty();
+        assertThat(six.read(ReadOptions.feed("later").from(Start.snapshot()).untilNow()))
+                .isEmpty();
         six.await(client.admin().declareComplete("customers"));
         assertThat(six.read(snapshot)).hasSizeBetween(1, 99);
     }

@@ -151,7 +151,8 @@ public final class Disaster {
 
     private void salvageFor(Loss loss) {
         Salvager salvager = (table, position, change) -> {
-            loss.onKeySalvaged(PartitionIds.table(position.partition()), change.key().text());
+            loss.onKeySalvaged(
+                    PartitionIds.table(position.partition()), change.key().text());
             // The history has only the writes to these.
             if (cluster.feeds().stream().anyMatch(feed -> feed.id() == PartitionIds.table(position.partition()))) {
                 loss.onSalvaged(cluster.history.identify(change.key(), change.value(), change.headers()), position);
