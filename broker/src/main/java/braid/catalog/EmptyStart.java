@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ticket a stamp of the catalog's log that lies between the tickets of earlier and of later requests
  */
+@Since(9)
 public record EmptyStart(ShardRange range, long ticket) {
     /** By shard, for its last such recovery. It outlasts the shard, whose successors lack the same values. */
     @Since(9)
