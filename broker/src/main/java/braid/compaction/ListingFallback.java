@@ -14,6 +14,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
 import braid.shard.Registers;
@@ -112,7 +113,7 @@ final class ListingFallback {
                 .map(NotedListing::listing)
                 .filter(earlier -> earlier.discarded() == lost.discarded())
                 .max(Comparator.comparingLong(Listing::through))
-                .or(() -> trimmed <= values.inheritedThrough()
+                .or(() -> trimmed == Stamps.NONE || (trimmed <= values.inheritedThrough() && hasPredecessors(values))
                         ? Optional.empty()
                         : Optional.of(new Listing(
                                 lost.files().stream()
@@ -127,6 +128,11 @@ final class ListingFallback {
                                 lost.expired(),
                                 lost.forgotten(),
                                 lost.voidThrough())));
+    }
+
+    /** Once they are retired, beginning anew would pass for a table that had not kept its values yet. */
+    private boolean hasPredecessors(TableValues values) {
+        return !context.catalog().shardMap().before(values.shard().id()).isEmpty();
     }
 
     private List<ValueFile> here(Listing listing) {

@@ -10,9 +10,11 @@ import braid.host.Network;
 import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
+import braid.model.CompactionRules;
 import braid.model.Feed;
 import braid.model.KafkaFormat;
 import braid.model.ShardMap;
+import braid.model.Stamps;
 import braid.model.Token;
 import braid.node.Node;
 import braid.peer.NodeContext;
@@ -61,6 +63,7 @@ public final class FrontendContext {
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
+    private volatile boolean datesCommits;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -224,6 +227,29 @@ public final class FrontendContext {
         return keepingOf(table).keyFacts().allKeyedIn() != 0;
     }
 
+    /** Gives the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
+    public CompletableFuture<Long> timeOfCommitIn(Feed feed) {
+        return datesCommits && feed.isPinned() && keepingOf(feed).latest()
+                ? now()
+                : CompletableFuture.completedFuture(0L);
+    }
+
+    /** Finds out whether a compacted topic may have given up a tombstone that was in its history at some millisecond. */
+    public CompletableFuture<Boolean> mayHaveForgottenSince(Feed feed, long millis) {
+        Keeping keeping = keepingOf(feed);
+        CompactionRules rules = keeping.compaction();
+        return rules == null
+                ? CompletableFuture.completedFuture(false)
+                : now().thenApply(now ->
+                        now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
+    }
+
+    private CompletableFuture<Long> now() {
+        return atNode(() -> CompletableFuture.completedFuture(
+                        shared.node.context().clock().millis()))
+                .thenApplyAsync(millis -> millis, loop());
+    }
+
     private Keeping keepingOf(Feed feed) {
         Keeping known = kept.get(feed.id());
         return known == null ? Keeping.none(feed.id()) : known;
@@ -329,6 +355,7 @@ public final class FrontendContext {
         kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
+            datesCommits = Keeping.hasAllFields(catalog);
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();

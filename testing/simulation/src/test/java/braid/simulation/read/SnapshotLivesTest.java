@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
+import braid.catalog.RangeMove.Successor;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.compaction.Compaction;
 import braid.config.NodeConfig.Policy;
 import braid.latest.ValueFile;
+import braid.model.Table;
+import braid.simulation.ExpectedToFail;
+import braid.simulation.ForcedRecovery;
+import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimNode;
@@ -21,6 +27,9 @@ import braid.simulation.Story;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What a snapshot waits for, and what it keeps on the disks. */
@@ -76,6 +85,19 @@ final class SnapshotLivesTest extends Story {
                             .subList(0, 9))
                     .isEqualTo(rows.subList(1, 10));
         }
+    }
+
+    @ExpectedToFail
+    void finishedSnapshotsLeaveTheValuesWithinTwiceTheirSize() {
+        start(3, 1, 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        for (int i = 0; i < 10; i++) {
+            save(10, key -> "key" + key);
+            read(snapshotOf("orders"));
+        }
+        pass(60);
+
+        assertThat(rowsOn(node(0))).as(ExpectedToFail.SYMPTOM).isLessThanOrEqualTo(20);
     }
 
     @Test
@@ -190,6 +212,83 @@ final class SnapshotLivesTest extends Story {
         world.await(cluster.operator.admin().declareComplete("orders"));
 
         assertThat(read(snapshotOf("orders"))).extracting(Change::keyText).containsExactly("kept");
+    }
+
+    @Test
+    void aSnapshotOfAQuietTableOutlivesMovesUntilALaterChangeIsTrimmed() {
+        start(new Plan(3, 1, BRIEFLY, SMALL), 16, 1);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(100, i -> "key" + i);
+        List<Change> rows = read(snapshotOf("orders"));
+        Function<Change, String> text = row -> row.cursor().position() + row.keyText() + row.valueText();
+        String[] others = rows.stream().skip(1).map(text).toArray(String[]::new);
+        Supplier<List<Change>> rest = () -> read(ReadOptions.feed("orders")
+                .from(Start.after(rows.get(0).cursor()))
+                .untilNow());
+        long slots = Table.SLOTS_PER_SHARD;
+        List<Integer> nodes = List.of(0, 1, 2);
+
+        move(List.of(0), new Successor(0, slots / 3, nodes), new Successor(slots / 3, slots, nodes));
+        pass(5 * RETENTION_SECONDS);
+        assertThat(rest.get()).map(text).containsExactly(others);
+        move(List.of(1, 2), new Successor(0, slots, nodes));
+        pass(1_600);
+        assertThat(node(0).node().context().catalog().shardMap().ranges()).hasSize(1);
+        assertThat(rest.get()).map(text).containsExactly(others);
+
+        save(300, i -> "key" + i % 100);
+        pass(3);
+        assertThat(rest.get()).map(text).startsWith(others);
+        pass(3 * RETENTION_SECONDS);
+        assertThatThrownBy(rest::get).hasMessageContaining("retention has removed later changes");
+    }
+
+    @Test
+    void aCatalogThatHasLostTheRequestLearnsAgainThatValuesAreKept() {
+        start(new Plan(6, 1, BRIEFLY, SMALL), 16, 1);
+        SimNode survivor = followerOf(Catalog.SHARD);
+        List<SimNode> lost = cluster.replicasOf(Catalog.SHARD).stream()
+                .filter(node -> node != survivor)
+                .toList();
+        survivor.host.kill();
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save("ada");
+        assertThat(read(snapshotOf("orders"))).hasSize(1);
+        cluster.nodes.forEach(node -> node.host.kill());
+        lost.forEach(node -> node.host.disk().wipe());
+        survivor.restart();
+        pass(4);
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), Catalog.SHARD));
+
+        restartTheDead();
+        pass(5);
+
+        assertThat(read(snapshotOf("orders"))).hasSize(1);
+    }
+
+    private void move(List<Integer> ending, Successor... successors) {
+        RangeMoves.start(cluster, ending, List.of(successors));
+        await(() -> RangeMoves.areDone(cluster));
+    }
+
+    @ExpectedToFail
+    void aNewSnapshotNeedsNoOtherShardThoughTheTableMayHaveRecordsWithoutKeys() {
+        start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
+        world.await(cluster.operator.admin().keepLatest("orders"));
+        save(50, i -> "key" + i);
+        loseTheSecondShard();
+
+        List<Change> rows = new ArrayList<>();
+        try (Reader reader =
+                world.await(cluster.operator.openReader(snapshotOf("changes").streams(0)))) {
+            for (int second = 0; second < 10; second++) {
+                pass(1);
+                Optional.ofNullable(reader.poll()).ifPresent(batch -> rows.addAll(batch.changes()));
+            }
+        }
+        restartTheDead();
+
+        assertThat(rows).as(ExpectedToFail.SYMPTOM).isNotEmpty();
     }
 
     private void startWithStock() {
