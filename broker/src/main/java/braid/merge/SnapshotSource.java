@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
+import braid.catalog.ProgressTable;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -12,9 +13,11 @@ import braid.model.ChangeDates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Page;
+import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.ShardMap;
+import braid.model.Table;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.Fences;
@@ -145,7 +148,11 @@ final class SnapshotSource implements PageSource {
                     .thenAccept(epoch ->
                             epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
         });
+        List<Integer> vouching = ProgressTable.vouchingAmong(feed.tables(), context.catalog()).stream()
+                .map(Table::id)
+                .toList();
         ranges.stream()
+                .filter(range -> !vouching.contains(PartitionIds.table(range.from)))
                 .filter(range -> position.isBefore(point, range.end, 0))
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);
