@@ -2,6 +2,7 @@ package braid.client;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
@@ -43,6 +44,9 @@ final class Inbox {
                     bytes += batch.page().weight();
                     waiting++;
                     waitingBytes += batch.page().weight();
+                    if (batch.page().weight() > Limits.OUTSIZE_BYTES) {
+                        gate.execute(Inbox.this::tellConsumer); // A node's frontend must count it, even while busy.
+                    }
                     offer();
                 }
             }

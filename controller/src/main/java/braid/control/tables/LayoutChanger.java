@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.AdoptedVersion;
 import braid.catalog.CatalogCopy;
+import braid.catalog.ProgressTable;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
@@ -101,6 +102,9 @@ public final class LayoutChanger {
                 request.preview() ? null : outcomeOf(feed.id(), request.ticket(), List.of());
         if (earlier != null) {
             return earlier;
+        }
+        if (request.shape() instanceof Shape.Resize resize && resize.streams() > feed.streams()) {
+            ProgressTable.streamsFor(feed.tables(), resize.streams(), catalog);
         }
         return requireRoomForGroups(feed, request.shape())
                 .thenCompose(fits -> measure(feed, request.shape()))

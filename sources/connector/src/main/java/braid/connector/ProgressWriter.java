@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,17 +37,25 @@ final class ProgressWriter {
     private final SourceSpec spec;
     private final TargetTables targets;
     private final Positions positions;
+    private final Supplier<List<String>> lackingErasedRows;
     private final Set<String> alsoIncomplete = new HashSet<>();
     private @Nullable CompletableFuture<Checkpoint> next;
     private long writtenThroughMicros;
     private boolean hasUnclosedChanges = true;
 
-    ProgressWriter(BraidClient client, NamedWriter writer, SourceSpec spec, TargetTables targets, Positions positions) {
+    ProgressWriter(
+            BraidClient client,
+            NamedWriter writer,
+            SourceSpec spec,
+            TargetTables targets,
+            Positions positions,
+            Supplier<List<String>> lackingErasedRows) {
         this.client = client;
         this.writer = writer;
         this.spec = spec;
         this.targets = targets;
         this.positions = positions;
+        this.lackingErasedRows = lackingErasedRows;
     }
 
     void onChange() {
@@ -73,7 +82,9 @@ final class ProgressWriter {
         }
     }
 
+    /** A row that is read again while a record is under way may follow that record. */
     void writeIfReady() {
+        alsoIncomplete.addAll(lackingErasedRows.get());
         if (next == null || !next.isDone()) {
             return;
         }
@@ -108,7 +119,7 @@ final class ProgressWriter {
         return Stream.concat(listed, alsoIncomplete.stream()).distinct().sorted();
     }
 
-    private Feed table() {
+    Feed table() {
         Feed table = targets.prepare(TableNames.ofProgress(spec), PARTITIONS);
         Arguments.require(
                 table.tables().get(0).partitions() >= PARTITIONS,
