@@ -96,11 +96,15 @@ class RemadeTopicTest extends ClusterFixture {
         cluster.createTable("deleted", 1);
         try (var admin = cluster.admin()) {
             var start = new OffsetAndMetadata(0);
-            admin.alterConsumerGroupOffsets("billing", Map.of(kept, start, new TopicPartition("deleted", 0), start)).all().get();
+            admin.alterConsumerGroupOffsets("billing", Map.of(kept, start, new TopicPartition("deleted", 0), start))
+                    .all()
+                    .get();
 
             drop("deleted");
 
-            assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+            assertThat(admin.listConsumerGroupOffsets("billing")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
                     .containsOnlyKeys(kept);
         }
     }

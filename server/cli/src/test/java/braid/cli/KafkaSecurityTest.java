@@ -276,7 +276,9 @@ final class KafkaSecurityTest extends SecuredFixture {
 
             admin.alterConsumerGroupOffsets("watched", rewound).all().get();
 
-            assertThat(watcher.listConsumerGroupOffsets("watched").partitionsToOffsetAndMetadata().get())
+            assertThat(watcher.listConsumerGroupOffsets("watched")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
                     .containsAllEntriesOf(rewound);
             admin.deleteConsumerGroups(List.of("watched")).all().get();
         }

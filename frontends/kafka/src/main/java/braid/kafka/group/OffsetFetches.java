@@ -137,7 +137,9 @@ final class OffsetFetches {
                                         .filter(each -> each.partitionIndex() < count)
                                         .toList())))
                         .toList())
-                .thenApply(all -> all.stream().filter(topic -> !topic.partitions().isEmpty()).toList());
+                .thenApply(all -> all.stream()
+                        .filter(topic -> !topic.partitions().isEmpty())
+                        .toList());
     }
 
     /** A consumer that assigns reads before its first commit, and {@link StoppedReaders} must know it by then. */

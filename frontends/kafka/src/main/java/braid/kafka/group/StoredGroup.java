@@ -200,10 +200,13 @@ public final class StoredGroup {
         if (member == null) {
             return;
         }
-        member.uncommittedStarts.onHeartbeat(call, member.joined, () -> group.partitionsOf(member).stream()
-                .map(each -> new TopicPartition(each.feed(), each.stream()))
-                .filter(each -> !offsets.containsKey(each))
-                .toList());
+        member.uncommittedStarts.onHeartbeat(
+                call,
+                member.joined,
+                () -> group.partitionsOf(member).stream()
+                        .map(each -> new TopicPartition(each.feed(), each.stream()))
+                        .filter(each -> !offsets.containsKey(each))
+                        .toList());
         if (member.profile.isKafkaGo() || loop.nowMicros() - member.checkedAt < CHECK_MICROS) {
             return;
         }
@@ -228,7 +231,9 @@ public final class StoredGroup {
             Call<?> call, Member member, List<KafkaOffset> stored, Goal goal) {
         return SkipGuard.isAnyGone(call, name, member.joined, stored, goal).thenApply(isGone -> {
             if (isGone && !stored.stream().map(Commits::partitionOf).allMatch(offsets::containsKey)) {
-                var unused = keep(stored.stream().filter(start -> !offsets.containsKey(Commits.partitionOf(start))).toList());
+                var unused = keep(stored.stream()
+                        .filter(start -> !offsets.containsKey(Commits.partitionOf(start)))
+                        .toList());
             }
             if (isGone && failure == null && group.phase() == Group.Phase.STABLE) {
                 group.rebalance();
