@@ -5,6 +5,8 @@
 Braid exists to follow a database, and could not read one. A trial as a new user needed Kafka Connect, Debezium, 140 lines of superuser SQL and a long script.
 The capture could not fail over, a new column stopped it, a new snapshot lost deletes, and a change took 523 ms at the median to arrive.
 
+[What a source can prove](what-a-source-can-prove.md) has since replaced the counted positions, the barrier and the check for a restore that are described here.
+
 ## What is built
 
 `sources/postgres` is the database's side. Its tests use a sink in memory that acts like a partitioned log. [Running a source in the nodes](postgres-source.md) has the rest.

@@ -26,10 +26,23 @@ Saving a checkpoint before each transaction would prove as much, but costs a rou
 
 One budget for everything would deadlock: a source holds its chunk until the marker comes, and needs room for the rows before that marker. So there are four, and a holder of one waits only for a later one. Whoever finds any room gets all that it asks for. A strict limit would let one lagging source's small chunk keep all others from a small heap.
 
+## What it costs
+
+`bench/postgres/run braid 500 8 60000` with `SCALE=3`, alternately, on four cores of a crowded machine. The new build also has the fingerprints of tables. `pg_recvlogical` varied by more than the builds differ, so these figures rule out only a large cost.
+
+| | 0.7.0 | With these fixes |
+| --- | --- | --- |
+| First copy of 300,000 rows | 9.0 and 10.0 s | 10.7 and 10.4 s |
+| Wait p99 | 24 and 33 ms | 32 and 28 ms |
+| Backlog, changes a second | 87,000 and 84,000 | 73,000 and 78,000 |
+| `pg_recvlogical` in the same runs | 180,000 and 153,000 | 127,000 and 142,000 |
+
 ## The model test
 
 `SourceModelTest` plays seeded steps against three nodes and a real server, while three writers run. A trigger enters each write in a ledger that the source does not follow, and the oracle holds the feed to that ledger.
 
 Its hard part is the excuse for a missing change. Notices alone cannot be one, or a source that suspends everything would pass. Steps alone cannot either, or a silent gap would. So a gap runs from a step that can cause one, or from a suspension, to the table's next definition; each notice needs a step as its cause; and one table is never altered. Two first forms raised false alarms. A marker's time is earlier than its place in the log, so a gap ends at a place. And a definition can stem from a survey before the step, so it counts only after another marker.
+
+All three of CI's seeds fail on 0.7.0: with lost inserts, a false progress record, an unannounced gap and a stale enum label.
 
 It has no forced recovery, erasure or mirror among its steps, and its standby is one that never answers. The seed fixes the steps but not their timing, so a failure may need several runs to show again.
