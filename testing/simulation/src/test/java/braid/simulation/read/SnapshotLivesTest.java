@@ -1,5 +1,6 @@
 package braid.simulation.read;
 
+import braid.protocol.TableProtocol.ListKeptTables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -263,6 +264,7 @@ final class SnapshotLivesTest extends Story {
         restartTheDead();
         pass(5);
 
+        assertThat(world.await(cluster.operator.call(new ListKeptTables(List.of("orders")))).tables()).containsExactly("orders");
         assertThat(read(snapshotOf("orders"))).hasSize(1);
     }
 
