@@ -8,6 +8,7 @@ import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
+import braid.catalog.EmptyStart;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -25,6 +26,7 @@ import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardRange;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.FindSilentNodes;
@@ -169,6 +171,19 @@ public final class ShardRecovery {
         return steps.isEmpty() ? completedFuture(new Done()) : context.leaders().callOnce(new RecordRecoveries(steps));
     }
 
+    /** A successor that has not begun has nothing to lose. */
+    private void noteIfEmpty(Draft draft, Recovered step) {
+        ShardRange range =
+                step.shard() == Catalog.SHARD ? null : catalog.shardMap().range(step.shard());
+        boolean hasServed = step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard());
+        if (range != null && step.lastTerm() == 0 && hasServed && AdoptedVersion.in(catalog) >= 9) {
+            draft.put(
+                    EmptyStart.KIND,
+                    step.shard(),
+                    new EmptyStart(range, catalog.edition().version()));
+        }
+    }
+
     private void record(Draft draft, List<Recovered> steps) {
         int number = catalog.recoveries().size();
         long shift = Catalog.Recovery.newShift(catalog, context.loop());
@@ -185,6 +200,7 @@ public final class ShardRecovery {
                                 .amid(catalog.shardMap(), this::hasNotBegun),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
+                noteIfEmpty(draft, step);
                 draft.put(
                         Schema.TAKEOVER,
                         shard,
