@@ -1,6 +1,5 @@
 package braid.simulation.read;
 
-import braid.protocol.TableProtocol.ListKeptTables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import braid.compaction.Compaction;
 import braid.config.NodeConfig.Policy;
 import braid.latest.ValueFile;
 import braid.model.Table;
+import braid.protocol.TableProtocol.ListKeptTables;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
 import braid.simulation.RangeMoves;
@@ -264,7 +264,9 @@ final class SnapshotLivesTest extends Story {
         restartTheDead();
         pass(5);
 
-        assertThat(world.await(cluster.operator.call(new ListKeptTables(List.of("orders")))).tables()).containsExactly("orders");
+        assertThat(world.await(cluster.operator.call(new ListKeptTables(List.of("orders"))))
+                        .tables())
+                .containsExactly("orders");
         assertThat(read(snapshotOf("orders"))).hasSize(1);
     }
 
