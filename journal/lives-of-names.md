@@ -35,3 +35,9 @@ A gap ends at the mark that the successors inherited. If they have deleted that 
 `DroppedNames` has four programs that drop their names amid moves and a loss. Without lives and gaps, 7 of its first 20 seeds fail with a change that was answered as saved. With them, one of 300 further seeds failed: the error named only the gap that it had met, while accepting the loss accepts all. It now names the span of all.
 
 The first version let rivals outbid an opening while it settled. Seven of 119 seeds of `RivalWriters` then never opened the name after a loss, though its 20 fixed seeds passed. The home shard now has rivals wait for up to 3 s, and is settled last.
+
+One of 200 later seeds restored a backup from the middle of a drop, of a name that was older than its logs' version 9. Such a life has no stamp to compare, so the home shard now notes that a drop has taken its life.
+
+## What remains
+
+A name from 0.7.0 keeps the life that it has until it is dropped. If that drop is finished, and then every shard is recovered, some from before the drop and some from after, nothing tells the drop from a home that has lost the name. The old marks then hold.

@@ -43,7 +43,7 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
         }
         int lastShard = map.ranges().stream().mapToInt(ShardRange::shard).max().orElse(0);
         long stamp = all.get(0).closed() != 0 ? all.get(0).closed() : Long.MAX_VALUE;
-        return new Life(bid.epoch(), stamp, bid.recoveries(), lastShard);
+        return new Life(bid.epoch(), stamp, bid.recoveries(), lastShard, false);
     }
 
     /** No change is saved before every shard has the life. So a shard that lacks it has dropped it, unless it has gone back itself. */
@@ -57,7 +57,9 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
                 && atHome.id() == Life.NONE
                 && atHome.stamp() >= life.stamp()
                 && since.stream().allMatch(recovery -> recovery.keptIn(home) >= life.stamp());
+        // A life of release 0.7.0 has no stamp, but began before any drop that is noted so.
         return homeHasOutlivedIt
+                || (life == null && atHome != null && atHome.isDropped())
                 || all.stream()
                         .filter(held -> Life.idOf(held.life()) == Life.NONE)
                         .anyMatch(held -> since.stream()

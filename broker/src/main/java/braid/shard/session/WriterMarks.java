@@ -120,7 +120,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                 request.fromSlot(),
                 request.toSlot(),
                 catalog.droppedTables().partitions(),
-                held == null ? noLife() : held.life,
+                held == null ? noLife(false) : held.life,
                 held == null ? null : held.gaps);
         List<Put> puts = new ArrayList<>(List.of(replacingClaim(Records.encode(Claim.class, claim))));
         if (held != null && held.bid.history() == bid.history()) { // After a loss they show where a gap ends.
@@ -207,7 +207,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
         }
         List<Put> puts = new ArrayList<>();
         puts.add(replacingClaim(
-                claim != null && keepsClaim ? Records.encode(Claim.class, claim.in(noLife(), null)) : null));
+                claim != null && keepsClaim ? Records.encode(Claim.class, claim.in(noLife(true), null)) : null));
         puts.add(new Put(CHECKPOINTS + name, Put.ANY, null));
         puts.addAll(removingMarks(mark -> true));
         return update(puts);
@@ -265,8 +265,8 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                 .toList();
     }
 
-    private @Nullable Life noLife() {
-        return !Life.existsIn(shard.registers().version()) ? null : new Life(Life.NONE, shard.closedStamp(), 0, 0);
+    private @Nullable Life noLife(boolean isDropped) {
+        return !Life.existsIn(shard.registers().version()) ? null : new Life(Life.NONE, shard.closedStamp(), 0, 0, isDropped);
     }
 
     /** Returns all marks of the name to which one belongs. */

@@ -32,8 +32,9 @@ public final class WriterNameProtocol implements Vocabulary.Protocol {
      * @param stamp one that the home shard had closed when it had that epoch's claim. Without a life, when the shard was first seen to lack one.
      * @param recoveries how many the catalog had by then
      * @param lastShard the highest number of a shard by then
+     * @param isDropped whether a drop has left the shard without a life
      */
-    public record Life(long id, long stamp, int recoveries, int lastShard) {
+    public record Life(long id, long stamp, int recoveries, int lastShard, boolean isDropped) {
         static final long NONE = -1;
 
         static boolean existsIn(int version) {
