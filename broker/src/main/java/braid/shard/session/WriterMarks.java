@@ -266,7 +266,9 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
     }
 
     private @Nullable Life noLife(boolean isDropped) {
-        return !Life.existsIn(shard.registers().version()) ? null : new Life(Life.NONE, shard.closedStamp(), 0, 0, isDropped);
+        return !Life.existsIn(shard.registers().version())
+                ? null
+                : new Life(Life.NONE, shard.closedStamp(), 0, 0, isDropped);
     }
 
     /** Returns all marks of the name to which one belongs. */
