@@ -37,7 +37,7 @@ final class TrimmedStartsTest extends KafkaGroupStory {
             world.await(cluster.operator.writer().put(quiet.name(), "key" + i, "kept"));
         }
         var oldest = new FindOffset(quiet.id(), 0, Goal.EARLIEST, 0);
-        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), "trimmed"));
+        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), beyondTheLimit()));
         while (world.await(cluster.operator.call(oldest)).stranded() == 0) {
             IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
             pass(15);
@@ -155,7 +155,7 @@ final class TrimmedStartsTest extends KafkaGroupStory {
         startWithAQuietTableAndASizeLimit();
         int id = world.await(cluster.operator.admin().createTable(TRIMMED, 20, "", 2))
                 .id();
-        world.await(cluster.operator.writer().put(TRIMMED, keyIn(1), "trimmed"));
+        world.await(cluster.operator.writer().put(TRIMMED, keyIn(1), beyondTheLimit()));
         floodOutTheQuietTable();
         assertThat(world.await(cluster.operator.call(new FindOffset(id, 1, Goal.EARLIEST, 0)))
                         .isTrimmedBySize())
@@ -170,7 +170,7 @@ final class TrimmedStartsTest extends KafkaGroupStory {
     private void startWithAQuietTableAndASizeLimit() {
         start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         Table quiet = cluster.createTable("quiet", 20, "", 1);
-        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), "trimmed"));
+        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), beyondTheLimit()));
     }
 
     private void floodOutTheQuietTable() {
@@ -178,6 +178,11 @@ final class TrimmedStartsTest extends KafkaGroupStory {
             IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
             pass(15);
         }
+    }
+
+    /** A table within its share loses nothing. */
+    private String beyondTheLimit() {
+        return world.noise(100_000);
     }
 
     private static String keyOfShardOne(Table table) {
