@@ -52,6 +52,7 @@ public final class PlacementPlanner {
 
     private final Map<Integer, Integer> incoming = new HashMap<>();
     private final List<Holding> changes = new ArrayList<>();
+    private Map<Integer, Long> mostReplicas = Map.of();
     private int moving;
 
     /**
@@ -81,6 +82,12 @@ public final class PlacementPlanner {
         holdings.forEach(this::enter);
     }
 
+    /** Has it give no further replica to a node that has its number of them. */
+    PlacementPlanner within(Map<Integer, Long> mostByNode) {
+        mostReplicas = mostByNode;
+        return this;
+    }
+
     /** Returns only the changes that restore three copies in different zones. */
     List<Holding> repairs() {
         List.copyOf(holdings.values()).forEach(this::repair);
@@ -97,7 +104,7 @@ public final class PlacementPlanner {
         for (int taker :
                 takers.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
             boolean offered = !hasFailed.test(taker);
-            while (offered && hasRoomForMove() && canReceive(taker)) {
+            while (offered && hasRoomForMove() && canReceive(taker) && hasHeapForMore(taker)) {
                 offered = shareWholeOrPart(taker, offersTo(taker, givers));
             }
         }
@@ -135,7 +142,7 @@ public final class PlacementPlanner {
 
     private int successor(List<Integer> staying, List<Integer> present, int shard) {
         return takers.stream()
-                .filter(node -> !present.contains(node))
+                .filter(node -> !present.contains(node) && (shard == Catalog.SHARD || hasHeapForMore(node)))
                 .min(Comparator.<Integer, Boolean>comparing(hasFailed::test)
                         .thenComparingLong(node -> inZoneOf(node, staying))
                         .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, staying))
@@ -179,7 +186,7 @@ public final class PlacementPlanner {
                                 .sum())
                         .thenComparingInt(holding -> distance(taker, holding.shard())))
                 .orElse(null);
-        if (whole == null || replicaSet.stream().anyMatch(hasFailed::test)) {
+        if (whole == null || replicaSet.stream().anyMatch(node -> hasFailed.test(node) || !hasHeapForMore(node))) {
             return share(taker, offers);
         }
         boolean ready = replicaSet.stream().allMatch(this::canReceive);
@@ -274,6 +281,10 @@ public final class PlacementPlanner {
 
     private boolean canReceive(int node) {
         return incoming.getOrDefault(node, 0) < COPIES_TO_ONE_NODE;
+    }
+
+    private boolean hasHeapForMore(int node) {
+        return load(node) < mostReplicas.getOrDefault(node, Long.MAX_VALUE);
     }
 
     private boolean isServing(int node) {

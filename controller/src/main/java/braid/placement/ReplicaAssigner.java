@@ -2,6 +2,7 @@ package braid.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Map;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
@@ -120,7 +121,8 @@ public final class ReplicaAssigner {
                         return plan(
                                 node -> census.isUp(node) && census.canSave(node),
                                 shard -> canBeCopied(shard, census),
-                                stalled);
+                                stalled,
+                                TableRoom.mostReplicas(catalog, census.reports()));
                     })
                     .thenCompose(
                             plan -> editor.edit(draft -> carryOut(draft, plan)).thenCompose(done -> startMoves(plan)));
@@ -141,17 +143,17 @@ public final class ReplicaAssigner {
                         || !leftToBalancer().isEmpty()
                         || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
-                : plan(node -> true, shard -> true, Set.of())
+                : plan(node -> true, shard -> true, Set.of(), Map.of())
                         .thenApply(plan -> plan.changes.isEmpty() && plan.moves.isEmpty());
     }
 
     /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
-    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled) {
+    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled, Map<Integer, Long> mostReplicas) {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
         Set<Integer> shunned = stalls.shunned();
         Function<List<Holding>, PlacementPlanner> planner =
-                some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled);
+                some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled).within(mostReplicas);
         Worker worker = context.host().worker(PlacementPlanner.WORKER);
         if (!context.config().tuning().moves().areOn()) {
             return worker.submit(
@@ -180,6 +182,7 @@ public final class ReplicaAssigner {
                             isLed.and(shard -> !leaving.contains(shard)),
                             shunned::contains,
                             stalled)
+                    .within(mostReplicas)
                     .repairs();
             boolean mayEvenOut = isStill && repairs.isEmpty() && leaving.isEmpty();
             List<Wanted> moves = !mayMove

@@ -4,6 +4,9 @@ import static braid.shard.write.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
 import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
 import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
 
+import braid.catalog.Catalog;
+import java.util.stream.Collectors;
+import java.util.Map;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.metadata.ControlProtocol.Report;
@@ -45,6 +48,20 @@ public final class TableRoom {
                                 .formatted(card.heapBytes() >> 20, card.node()));
             }
         });
+    }
+
+    /** Returns, for the nodes that have told their heaps, of how many replicas those hold the written partitions. Tables lie evenly over the shards. */
+    static Map<Integer, Long> mostReplicas(CatalogCopy catalog, Collection<Report> reports) {
+        long written = reports.stream().mapToLong(Report::writtenPartitions).sum();
+        long replicas = reports.stream()
+                .flatMap(report -> report.replicas().stream())
+                .filter(replica -> replica.shard() != Catalog.SHARD)
+                .count();
+        return catalog.members().stream()
+                .filter(member -> written > 0 && member.card().heapBytes() > 0)
+                .collect(Collectors.toMap(
+                        Member::node,
+                        member -> PartitionHeap.roomForCopiesIn(member.card(), catalog) * replicas / written));
     }
 
     /** Returns the problem of a cluster that refuses first writes to partitions. */

@@ -55,6 +55,12 @@ public final class PartitionHeap {
         return Math.max(0, Math.min(card.heapBytes() / PART_OF_HEAP, beside)) / PARTITION_BYTES;
     }
 
+    /** Returns how many a node may hold once it has taken over others' replicas. That is more, since a shard would else lack a copy. */
+    public static long roomForCopiesIn(Card card, Catalog catalog) {
+        long beside = card.heapBytes() / 3 * 2 - catalog.bytes() * BYTES_FOR_A_CATALOG_BYTE;
+        return Math.max(0, Math.min(card.heapBytes() / 2, beside)) / PARTITION_BYTES;
+    }
+
     /** Throws if a batch writes a partition for the first time, and a node that holds so many has no room for more. */
     public void require(Shard shard, Batch batch, long written) {
         if (isStale) {

@@ -2,6 +2,9 @@ package braid.control.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import braid.placement.TableRoom;
+import braid.shard.write.PartitionHeap;
 import braid.client.BraidClient;
 import braid.control.TestCluster;
 import braid.model.BraidException;
@@ -82,6 +85,29 @@ class TableRoomTest {
         restartWithHeap(cluster, 2, 64 * MIB);
         writes.forEach(cluster::await);
         assertThat(cluster.status().healthy()).isTrue();
+    }
+
+    @Test
+    void aNodeIsGivenNoMoreReplicasThanItsHeapHoldsThePartitionsOf() {
+        TestCluster cluster = TestCluster.of(6);
+        cluster.world.runUntil(() -> cluster.node(0).shards().all().size() == cluster.node(5).shards().all().size(), Duration.ofMinutes(2));
+        cluster.await(cluster.admin.createTable("wide", 1_000_000));
+        for (int part = 0; part < 20; part++) {
+            cluster.write("wide", part + "-", 2_500);
+        }
+        restartWithHeap(cluster, 0, 8 * MIB);
+        long most = 4 * MIB / PartitionHeap.PARTITION_BYTES;
+        assertThat(cluster.node(0).shards().writtenPartitions()).isLessThan(most);
+
+        IntStream.of(3, 4, 5).forEach(node -> cluster.await(cluster.admin.drain(node)));
+        cluster.runFor(60_000);
+        assertThat(cluster.node(0).shards().writtenPartitions()).isLessThan(most);
+        assertThat(cluster.status().problems()).anyMatch(problem -> problem.startsWith(TableRoom.SHORTAGE));
+
+        cluster.kill(0);
+        cluster.host(0).setHeapBytes(64 * MIB);
+        cluster.start(0);
+        cluster.world.runUntil(() -> IntStream.of(3, 4, 5).allMatch(node -> cluster.node(node).shards().all().isEmpty()), Duration.ofMinutes(2));
     }
 
     private static void restartWithHeap(TestCluster cluster, int node, long bytes) {

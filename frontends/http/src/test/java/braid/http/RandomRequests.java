@@ -2,6 +2,7 @@ package braid.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.ArrayList;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.wire.Bytes;
@@ -35,6 +36,7 @@ final class RandomRequests {
     private static final List<String> STARTS = List.of(
             "earliest",
             "latest",
+            "snapshot",
             "15m",
             "0s",
             "9999999999d",
@@ -101,6 +103,9 @@ final class RandomRequests {
             "Content-Length: 2147483648",
             " folded");
 
+    /** The table that requests may make, change and drop. The test needs its own afterwards. */
+    private static final String OTHER = "other";
+
     private final SplittableRandom random;
     private final String table;
     private final Cursor cursor;
@@ -116,7 +121,25 @@ final class RandomRequests {
     Request next() {
         String feed = "/v1/feeds/" + table;
         String write = "/v1/tables/" + table + "/changes";
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(19)) {
+            case 13 -> aboutATable();
+            case 14, 15 -> aboutANamedWriter();
+            case 16 -> aboutASource();
+            case 17 ->
+                request(
+                        "POST",
+                        "/v1/feeds/" + OTHER + "/set",
+                        someOf("earliest", "\"kept\"", "compression", "\"zstd\"", "headers", "false"));
+            case 18 ->
+                request(
+                        "POST",
+                        "/v1/groups/g/skip",
+                        someOf(
+                                "change", '"' + cursor() + '"',
+                                "stream", pick(NUMBERS),
+                                "offset", pick(NUMBERS),
+                                "dead_letters", '"' + OTHER + '"',
+                                "preview", "true"));
             case 12 ->
                 request(
                         "POST",
@@ -187,6 +210,72 @@ final class RandomRequests {
                                 "http://localhost/v1/tables"),
                         "");
         };
+    }
+
+    private Request aboutATable() {
+        String path = "/v1/tables/" + OTHER;
+        return switch (random.nextInt(8)) {
+            case 0, 1 ->
+                request("POST", "/v1/tables", object("name", '"' + OTHER + '"', "partitions", "4", "keep", "\"latest\""));
+            case 2 -> request("POST", path + "/drop", someOf("force", "true"));
+            case 3 -> request("POST", path + "/erase", someOf("key", "\"k1\"", "key_base64", "\"/w==\"", "force", "true"));
+            case 4 -> request("GET", path + "/changes?wait=1ms&from=snapshot&format=" + pick("page", "lines", "events"), "");
+            case 5 -> request("POST", path + "/changes", changes());
+            default ->
+                request(
+                        "POST",
+                        path + "/set",
+                        someOf(
+                                "keep", pick("\"latest\"", "\"changes\""),
+                                "retention", '"' + pick(STARTS) + '"',
+                                "retention_size", '"' + pick(NUMBERS) + pick("", "GB") + '"',
+                                "partitioner", "\"any\"",
+                                "complete", "true",
+                                "force", "true"));
+        };
+    }
+
+    private Request aboutANamedWriter() {
+        String name = pick("outbox", "outbox", "another");
+        return switch (random.nextInt(6)) {
+            case 0 -> request("POST", "/v1/writers/" + name + "/open" + pick("", "?accept_loss=true"), "");
+            case 1 -> request(pick("DELETE", "GET"), "/v1/writers" + pick("", "/" + name), "");
+            default ->
+                request(
+                        "POST",
+                        "/v1/tables/%s/changes?as=%s&epoch=%s&after=%s&state=%s"
+                                .formatted(table, name, pick(NUMBERS), pick(NUMBERS), pick(NUMBERS)),
+                        object("position", json(), "key", json(), "value", json()));
+        };
+    }
+
+    /** No URL is well-formed, since damage could make it another server's. */
+    private Request aboutASource() {
+        String tables = "[" + json() + "]";
+        return switch (random.nextInt(3)) {
+            case 0 ->
+                request(
+                        "POST",
+                        "/v1/sources",
+                        object("name", "\"shop\"", "postgres", json(), "tables", tables, "exclude", tables, "partitions", json()));
+            case 1 -> request("GET", pick("/v1/sources", "/v1/sources/shop"), "");
+            default ->
+                request(
+                        "POST",
+                        "/v1/sources/shop/" + pick("pause", "resume", "repair", "backfill", "drop"),
+                        someOf("tables", tables, "force", "true"));
+        };
+    }
+
+    /** Returns an object with about half of these fields, a few of them with any value. */
+    private String someOf(String... namesAndValues) {
+        List<String> chosen = new ArrayList<>();
+        for (int i = 0; i < namesAndValues.length; i += 2) {
+            if (sometimes(2)) {
+                chosen.addAll(List.of(namesAndValues[i], sometimes(8) ? json() : namesAndValues[i + 1]));
+            }
+        }
+        return chosen.isEmpty() ? "{}" : object(chosen.toArray(String[]::new));
     }
 
     private Request request(String method, String target, String content) {

@@ -2,6 +2,8 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntConsumer;
+import braid.client.NamedWriter;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -34,6 +36,9 @@ final class AllLimitsTest extends SmallHeapFixture {
                 .build()) {
             List<String> tables = makeWideFeeds(patient);
             write(patient, tables);
+            LargeValues values = new LargeValues(this, patient, "large", 4);
+            values.write(6);
+            makeWriters(patient);
             int groups = untilFull(patient, n -> patient.groups().checkpoints(groupName(n), WIDE, Start.earliest()));
             int feeds =
                     untilFull(patient, n -> patient.admin().createFeed(longName("more" + n), tables, Limits.STREAMS));
@@ -41,12 +46,15 @@ final class AllLimitsTest extends SmallHeapFixture {
             assertThat(feeds).isPositive();
 
             useEverything(patient, groups);
+            readLarge(values);
             restartAll();
             useEverything(patient, groups);
+            readLarge(values);
 
             patient.await(patient.groups().seek(groupName(0), Start.latest()));
             patient.await(patient.groups().drop(groupName(1)));
             patient.await(patient.admin().dropFeed(longName("more0")));
+            patient.await(patient.namedWriters().drop(longName("writer0")));
         }
     }
 
@@ -78,6 +86,26 @@ final class AllLimitsTest extends SmallHeapFixture {
         client.await(client.writer().flush());
     }
 
+    /** Takes all names, and all the room for states. */
+    private static void makeWriters(BraidClient client) {
+        int states = untilFull(n -> {
+            try (NamedWriter writer = client.namedWriter(longName("writer" + n))) {
+                byte[] state = new byte[Limits.WRITER_STATE_BYTES];
+                new Random(n).nextBytes(state);
+                client.await(writer.checkpoint(Bytes.of(state)));
+            }
+        });
+        assertThat(states).isGreaterThan(10);
+        untilFull(n -> client.namedWriter(longName("writer" + (states + n))).close());
+    }
+
+    private static void readLarge(LargeValues values) throws Exception {
+        values.assertGivenBy(List.of(
+                () -> values.readWithLibrary(Start.snapshot()),
+                () -> values.readOverHttp("earliest", "page", true),
+                values::readOverKafka));
+    }
+
     /** A reader of every stream takes nothing while the nodes list and measure. */
     private void useEverything(BraidClient client, int groups) throws Exception {
         ReadOptions allStreams = ReadOptions.feed(WIDE)
@@ -85,6 +113,7 @@ final class AllLimitsTest extends SmallHeapFixture {
                 .from(Start.earliest());
         try (Reader reader = client.reader(allStreams)) {
             listEverything();
+            assertThat(client.await(client.namedWriters().list())).hasSize(Limits.NAMED_WRITERS);
             assertThat(client.await(client.groups().list())).hasSize(groups + 1);
             assertThat(client.await(client.groups().show(groupName(0))).streams())
                     .hasSize(Limits.STREAMS);
@@ -101,9 +130,13 @@ final class AllLimitsTest extends SmallHeapFixture {
 
     /** Makes things until one is refused for lack of room, and returns how many there are. */
     private static int untilFull(BraidClient client, IntFunction<CompletableFuture<?>> make) {
+        return untilFull(n -> client.await(make.apply(n)));
+    }
+
+    private static int untilFull(IntConsumer make) {
         for (int made = 0; ; made++) {
             try {
-                client.await(make.apply(made));
+                make.accept(made);
             } catch (BraidException refusal) {
                 assertThat(refusal.code()).as(refusal::getMessage).isEqualTo(ErrorCode.TOO_LARGE);
                 return made;

@@ -3,6 +3,21 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import java.net.SocketTimeoutException;
+import braid.client.NamedWriter;
+import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.SourceProtocol.ListSources;
+import braid.protocol.ErasureProtocol.ReadErasure;
+import braid.protocol.NamedWriterProtocol.OpenWriter;
+import braid.protocol.TableProtocol.SetKeeping;
+import braid.protocol.SourceProtocol;
+import braid.protocol.NamedWriterProtocol;
+import braid.protocol.CompactedProtocol;
+import braid.protocol.ErasureProtocol;
+import braid.protocol.TableProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Feed;
@@ -74,6 +89,11 @@ class FuzzTest extends SmallHeapFixture {
 
     private static final List<Class<?>> CATALOG_CHANGES = List.of(CreateTable.class, CreateFeed.class, Reshape.class);
 
+    private static final Set<Class<?>> OF_TABLES = Set.of(
+            TableProtocol.class, ErasureProtocol.class, CompactedProtocol.class, NamedWriterProtocol.class, SourceProtocol.class);
+
+    private static final int PATTERN_MILLIS = 120_000;
+
     private interface Fuzzer {
         void run(Mutator mutator, int node) throws Exception;
     }
@@ -141,6 +161,63 @@ class FuzzTest extends SmallHeapFixture {
                 .filteredOn(api -> !answered.contains(api.apiKey()))
                 .as("requests that were never answered")
                 .isEmpty();
+    }
+
+    @Test
+    @Order(2)
+    void noPatternOfASubscriptionStopsANode() throws Exception {
+        Set<Errors> answers = ConcurrentHashMap.newKeySet();
+        inParallel((mutator, node) -> {
+            for (int round = 0; round < 25 * ROUNDS; round++) {
+                mutator.nextRequest();
+                String pattern = RandomPatterns.next(mutator);
+                var join = new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId("patterns" + mutator.random.nextInt(12))
+                        .setMemberId("member" + mutator.random.nextInt(3))
+                        .setRebalanceTimeoutMs(1000)
+                        .setTopicPartitions(List.of())
+                        .setSubscribedTopicRegex(pattern.substring(0, Math.min(pattern.length(), 10_000)));
+                try (RawSocket raw = kafka(node)) {
+                    raw.socket.setSoTimeout(PATTERN_MILLIS);
+                    answers.add(Errors.forCode(((ConsumerGroupHeartbeatResponseData) raw.callKafka(join, 1)).errorCode()));
+                } catch (SocketTimeoutException endless) {
+                    throw new AssertionError("No answer to the pattern " + pattern, endless);
+                } catch (IOException sentAway) {
+                    assertAllUp(); // A node that was paused does that.
+                }
+            }
+        });
+        assertThat(answers).contains(Errors.NONE, Errors.INVALID_REGULAR_EXPRESSION);
+    }
+
+    /** Made-up tickets and names stop most requests early. These have good tickets, and meet latest values and a named writer. */
+    @Test
+    @Order(2)
+    void noRequestAboutTablesErasuresWritersOrSourcesStopsANode() throws Exception {
+        Feed kept = client.await(client.admin().keepingLatest().createTable("kept", 8, "", 2));
+        try (NamedWriter writer = client.namedWriter(kept.name())) {
+            writer.put(kept.name(), NativeRequests.KEY, Bytes.utf8("value"), NativeRequests.KEY);
+            client.await(writer.checkpoint(Bytes.utf8("state")));
+        }
+        List<Class<?>> types = NativeRequests.TYPES.stream()
+                .filter(type -> Request.class.isAssignableFrom(type) && OF_TABLES.contains(type.getDeclaringClass()))
+                .toList();
+        Set<Class<?>> served = ConcurrentHashMap.newKeySet();
+        Located start = latest();
+        inParallel((mutator, node) -> {
+            NativeRequests requests = new NativeRequests(mutator, kept, start.stamp());
+            for (int round = 0; round < 2 * ROUNDS; round++) {
+                for (Class<?> type : types) {
+                    if (store(node, requests, type, mutator.oneOf(List.of(kept.name(), "made-up")))) {
+                        served.add(type);
+                    }
+                }
+                get(node, "/v1/feeds/kept/changes?from=snapshot&wait=0s");
+            }
+        });
+        System.out.println("Never served: " + types.stream().filter(type -> !served.contains(type)).map(Class::getSimpleName).toList());
+        assertThat(served).contains(SetKeeping.class, OpenWriter.class, ReadErasure.class, ListSources.class);
+        listEverything();
     }
 
     @Test
@@ -223,7 +300,7 @@ class FuzzTest extends SmallHeapFixture {
         requests.fix("name", name);
         requests.fix(
                 "ticket",
-                CATALOG_CHANGES.contains(type)
+                Arrays.stream(type.getRecordComponents()).noneMatch(field -> field.getType() == GroupTicket.class)
                         ? (Object) client.await(client.call(new GetTicket())).number()
                         : client.await(client.call(new GetGroupTicket(name))));
         Message change = requests.make(type);

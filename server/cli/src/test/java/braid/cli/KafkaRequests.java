@@ -114,7 +114,7 @@ final class KafkaRequests {
             case "INT64" -> number;
             case "FLOAT64" -> (double) number;
             case "UUID" -> new Uuid(number, number);
-            case "STRING" -> mutator.text(textsFor(field));
+            case "STRING" -> field.contains("regex") ? shortPattern() : mutator.text(textsFor(field));
             case "BYTES" ->
                 damagedIfOdd(
                         field.equals("assignment")
@@ -125,6 +125,12 @@ final class KafkaRequests {
                 MemoryRecords.readableRecords(damagedIfOdd(records().buffer()));
             default -> throw new IllegalArgumentException("No values for " + type);
         };
+    }
+
+    /** Kafka's classes write no string above 32 KiB. */
+    private String shortPattern() {
+        String pattern = RandomPatterns.next(mutator);
+        return pattern.substring(0, Math.min(pattern.length(), 10_000));
     }
 
     private List<String> textsFor(String field) {

@@ -38,6 +38,11 @@ final class NativeRequests {
     /** These would do as they are meant to, and leave no cluster to test. */
     private static final Set<String> LEFT_OUT = Set.of("DrainNode", "RemoveNode", "ChangeSettings");
 
+    /** The key and the position that requests name, unless they are odd. */
+    static final Bytes KEY = Bytes.utf8("k1");
+
+    private static final Set<String> NAMING_BYTES = Set.of("key", "position");
+
     static final List<Class<?>> TYPES = ServiceLoader.load(Vocabulary.Protocol.class).stream()
             .flatMap(protocol -> Arrays.stream(protocol.type().getDeclaredClasses()))
             .filter(type -> type.isRecord() && Message.class.isAssignableFrom(type))
@@ -149,7 +154,7 @@ final class NativeRequests {
         } else if (type == String.class) {
             return mutator.text(names);
         } else if (type == Bytes.class) {
-            return Bytes.of(mutator.damagedIfOdd(new byte[0]));
+            return Bytes.of(mutator.damagedIfOdd(NAMING_BYTES.contains(field) ? KEY.copy() : new byte[0]));
         } else if (type == long[].class) {
             return LongStream.generate(() -> mutator.number(plausible))
                     .limit(mutator.count(depth))
