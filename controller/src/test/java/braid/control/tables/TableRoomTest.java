@@ -90,7 +90,6 @@ class TableRoomTest {
     @Test
     void aNodeIsGivenNoMoreReplicasThanItsHeapHoldsThePartitionsOf() {
         TestCluster cluster = TestCluster.of(6);
-        cluster.world.runUntil(() -> cluster.node(0).shards().all().size() == cluster.node(5).shards().all().size(), Duration.ofMinutes(2));
         cluster.await(cluster.admin.createTable("wide", 1_000_000));
         for (int part = 0; part < 20; part++) {
             cluster.write("wide", part + "-", 2_500);

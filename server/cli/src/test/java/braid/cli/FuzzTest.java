@@ -3,14 +3,15 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
+import braid.protocol.NamedWriterProtocol.ResumeWriter;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import java.net.SocketTimeoutException;
 import braid.client.NamedWriter;
 import braid.protocol.GroupProtocol.GroupTicket;
-import braid.protocol.SourceProtocol.ListSources;
-import braid.protocol.ErasureProtocol.ReadErasure;
+import braid.protocol.ErasureProtocol.Erase;
 import braid.protocol.NamedWriterProtocol.OpenWriter;
 import braid.protocol.TableProtocol.SetKeeping;
 import braid.protocol.SourceProtocol;
@@ -202,21 +203,23 @@ class FuzzTest extends SmallHeapFixture {
         List<Class<?>> types = NativeRequests.TYPES.stream()
                 .filter(type -> Request.class.isAssignableFrom(type) && OF_TABLES.contains(type.getDeclaringClass()))
                 .toList();
+        List<Class<?>> required = List.of(SetKeeping.class, Erase.class, OpenWriter.class, ResumeWriter.class, SaveCheckpoint.class);
         Set<Class<?>> served = ConcurrentHashMap.newKeySet();
         Located start = latest();
         inParallel((mutator, node) -> {
             NativeRequests requests = new NativeRequests(mutator, kept, start.stamp());
-            for (int round = 0; round < 2 * ROUNDS; round++) {
+            String own = "writer" + mutator.random.nextInt(1000);
+            for (int round = 0; round < (served.containsAll(required) ? 2 : 20) * ROUNDS; round++) {
+                String name = mutator.oneOf(List.of(kept.name(), own));
                 for (Class<?> type : types) {
-                    if (store(node, requests, type, mutator.oneOf(List.of(kept.name(), "made-up")))) {
+                    if (store(node, requests, type, name)) {
                         served.add(type);
                     }
                 }
                 get(node, "/v1/feeds/kept/changes?from=snapshot&wait=0s");
             }
         });
-        System.out.println("Never served: " + types.stream().filter(type -> !served.contains(type)).map(Class::getSimpleName).toList());
-        assertThat(served).contains(SetKeeping.class, OpenWriter.class, ReadErasure.class, ListSources.class);
+        assertThat(served).containsAll(required);
         listEverything();
     }
 

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.HandOff;
@@ -95,6 +96,9 @@ final class NativeRequests {
     }
 
     void learnFrom(@Nullable Object part) throws ReflectiveOperationException {
+        if (part instanceof WriterFound writer) {
+            numbersByField.put("epoch", List.of(writer.epoch()));
+        }
         if (part instanceof List<?> list && !list.isEmpty()) {
             learnFrom(list.get(0));
         } else if (part instanceof Page page) {
