@@ -2,7 +2,6 @@ package braid.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Map;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
@@ -26,6 +25,7 @@ import braid.replication.ReplicaStatus;
 import braid.shard.Shards;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -148,12 +148,13 @@ public final class ReplicaAssigner {
     }
 
     /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
-    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled, Map<Integer, Long> mostReplicas) {
+    private CompletableFuture<Plan> plan(
+            IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled, Map<Integer, Long> mostReplicas) {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
         Set<Integer> shunned = stalls.shunned();
-        Function<List<Holding>, PlacementPlanner> planner =
-                some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled).within(mostReplicas);
+        Function<List<Holding>, PlacementPlanner> planner = some ->
+                new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled).within(mostReplicas);
         Worker worker = context.host().worker(PlacementPlanner.WORKER);
         if (!context.config().tuning().moves().areOn()) {
             return worker.submit(

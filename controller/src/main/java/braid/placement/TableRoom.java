@@ -5,8 +5,6 @@ import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
 import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
 
 import braid.catalog.Catalog;
-import java.util.stream.Collectors;
-import java.util.Map;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.metadata.ControlProtocol.Report;
@@ -14,7 +12,9 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.shard.write.PartitionHeap;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Counts tables and feeds against the smallest heap. Most partitions may never be written, so the {@link PartitionHeap} counts those that are. */
 public final class TableRoom {

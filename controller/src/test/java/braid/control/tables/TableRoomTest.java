@@ -2,16 +2,16 @@ package braid.control.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import braid.placement.TableRoom;
-import braid.shard.write.PartitionHeap;
 import braid.client.BraidClient;
 import braid.control.TestCluster;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.placement.TableRoom;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
+import braid.shard.write.PartitionHeap;
 import braid.testing.SimHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -106,7 +106,10 @@ class TableRoomTest {
         cluster.kill(0);
         cluster.host(0).setHeapBytes(64 * MIB);
         cluster.start(0);
-        cluster.world.runUntil(() -> IntStream.of(3, 4, 5).allMatch(node -> cluster.node(node).shards().all().isEmpty()), Duration.ofMinutes(2));
+        cluster.world.runUntil(
+                () -> IntStream.of(3, 4, 5)
+                        .allMatch(node -> cluster.node(node).shards().all().isEmpty()),
+                Duration.ofMinutes(2));
     }
 
     private static void restartWithHeap(TestCluster cluster, int node, long bytes) {

@@ -2,11 +2,11 @@ package braid.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.ArrayList;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.wire.Bytes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -135,11 +135,16 @@ final class RandomRequests {
                         "POST",
                         "/v1/groups/g/skip",
                         someOf(
-                                "change", '"' + cursor() + '"',
-                                "stream", pick(NUMBERS),
-                                "offset", pick(NUMBERS),
-                                "dead_letters", '"' + OTHER + '"',
-                                "preview", "true"));
+                                "change",
+                                '"' + cursor() + '"',
+                                "stream",
+                                pick(NUMBERS),
+                                "offset",
+                                pick(NUMBERS),
+                                "dead_letters",
+                                '"' + OTHER + '"',
+                                "preview",
+                                "true"));
             case 12 ->
                 request(
                         "POST",
@@ -216,22 +221,33 @@ final class RandomRequests {
         String path = "/v1/tables/" + OTHER;
         return switch (random.nextInt(8)) {
             case 0, 1 ->
-                request("POST", "/v1/tables", object("name", '"' + OTHER + '"', "partitions", "4", "keep", "\"latest\""));
+                request(
+                        "POST",
+                        "/v1/tables",
+                        object("name", '"' + OTHER + '"', "partitions", "4", "keep", "\"latest\""));
             case 2 -> request("POST", path + "/drop", someOf("force", "true"));
-            case 3 -> request("POST", path + "/erase", someOf("key", "\"k1\"", "key_base64", "\"/w==\"", "force", "true"));
-            case 4 -> request("GET", path + "/changes?wait=1ms&from=snapshot&format=" + pick("page", "lines", "events"), "");
+            case 3 ->
+                request("POST", path + "/erase", someOf("key", "\"k1\"", "key_base64", "\"/w==\"", "force", "true"));
+            case 4 ->
+                request("GET", path + "/changes?wait=1ms&from=snapshot&format=" + pick("page", "lines", "events"), "");
             case 5 -> request("POST", path + "/changes", changes());
             default ->
                 request(
                         "POST",
                         path + "/set",
                         someOf(
-                                "keep", pick("\"latest\"", "\"changes\""),
-                                "retention", '"' + pick(STARTS) + '"',
-                                "retention_size", '"' + pick(NUMBERS) + pick("", "GB") + '"',
-                                "partitioner", "\"any\"",
-                                "complete", "true",
-                                "force", "true"));
+                                "keep",
+                                pick("\"latest\"", "\"changes\""),
+                                "retention",
+                                '"' + pick(STARTS) + '"',
+                                "retention_size",
+                                '"' + pick(NUMBERS) + pick("", "GB") + '"',
+                                "partitioner",
+                                "\"any\"",
+                                "complete",
+                                "true",
+                                "force",
+                                "true"));
         };
     }
 
@@ -257,7 +273,17 @@ final class RandomRequests {
                 request(
                         "POST",
                         "/v1/sources",
-                        object("name", "\"shop\"", "postgres", json(), "tables", tables, "exclude", tables, "partitions", json()));
+                        object(
+                                "name",
+                                "\"shop\"",
+                                "postgres",
+                                json(),
+                                "tables",
+                                tables,
+                                "exclude",
+                                tables,
+                                "partitions",
+                                json()));
             case 1 -> request("GET", pick("/v1/sources", "/v1/sources/shop"), "");
             default ->
                 request(

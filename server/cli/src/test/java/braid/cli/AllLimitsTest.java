@@ -2,9 +2,8 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.IntConsumer;
-import braid.client.NamedWriter;
 import braid.client.BraidClient;
+import braid.client.NamedWriter;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -3,22 +3,7 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
-import braid.protocol.NamedWriterProtocol.ResumeWriter;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import java.net.SocketTimeoutException;
 import braid.client.NamedWriter;
-import braid.protocol.GroupProtocol.GroupTicket;
-import braid.protocol.ErasureProtocol.Erase;
-import braid.protocol.NamedWriterProtocol.OpenWriter;
-import braid.protocol.TableProtocol.SetKeeping;
-import braid.protocol.SourceProtocol;
-import braid.protocol.NamedWriterProtocol;
-import braid.protocol.CompactedProtocol;
-import braid.protocol.ErasureProtocol;
-import braid.protocol.TableProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Feed;
@@ -28,20 +13,32 @@ import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.Reshape;
+import braid.protocol.CompactedProtocol;
+import braid.protocol.ErasureProtocol;
+import braid.protocol.ErasureProtocol.Erase;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.NamedWriterProtocol;
+import braid.protocol.NamedWriterProtocol.OpenWriter;
+import braid.protocol.NamedWriterProtocol.ResumeWriter;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.protocol.SourceProtocol;
+import braid.protocol.TableProtocol;
+import braid.protocol.TableProtocol.SetKeeping;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.Message;
 import braid.wire.Vocabulary;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,10 +53,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.MethodOrderer;
@@ -91,7 +91,11 @@ class FuzzTest extends SmallHeapFixture {
     private static final List<Class<?>> CATALOG_CHANGES = List.of(CreateTable.class, CreateFeed.class, Reshape.class);
 
     private static final Set<Class<?>> OF_TABLES = Set.of(
-            TableProtocol.class, ErasureProtocol.class, CompactedProtocol.class, NamedWriterProtocol.class, SourceProtocol.class);
+            TableProtocol.class,
+            ErasureProtocol.class,
+            CompactedProtocol.class,
+            NamedWriterProtocol.class,
+            SourceProtocol.class);
 
     private static final int PATTERN_MILLIS = 120_000;
 
@@ -180,7 +184,8 @@ class FuzzTest extends SmallHeapFixture {
                         .setSubscribedTopicRegex(pattern.substring(0, Math.min(pattern.length(), 10_000)));
                 try (RawSocket raw = kafka(node)) {
                     raw.socket.setSoTimeout(PATTERN_MILLIS);
-                    answers.add(Errors.forCode(((ConsumerGroupHeartbeatResponseData) raw.callKafka(join, 1)).errorCode()));
+                    answers.add(
+                            Errors.forCode(((ConsumerGroupHeartbeatResponseData) raw.callKafka(join, 1)).errorCode()));
                 } catch (SocketTimeoutException endless) {
                     throw new AssertionError("No answer to the pattern " + pattern, endless);
                 } catch (IOException sentAway) {
@@ -203,7 +208,8 @@ class FuzzTest extends SmallHeapFixture {
         List<Class<?>> types = NativeRequests.TYPES.stream()
                 .filter(type -> Request.class.isAssignableFrom(type) && OF_TABLES.contains(type.getDeclaringClass()))
                 .toList();
-        List<Class<?>> required = List.of(SetKeeping.class, Erase.class, OpenWriter.class, ResumeWriter.class, SaveCheckpoint.class);
+        List<Class<?>> required =
+                List.of(SetKeeping.class, Erase.class, OpenWriter.class, ResumeWriter.class, SaveCheckpoint.class);
         Set<Class<?>> served = ConcurrentHashMap.newKeySet();
         Located start = latest();
         inParallel((mutator, node) -> {

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.HandOff;
@@ -11,6 +10,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.NamedWriterProtocol.WriterFound;
 import braid.protocol.TableProtocol.DropTable;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteWriter;

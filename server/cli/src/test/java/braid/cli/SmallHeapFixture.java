@@ -124,8 +124,15 @@ abstract class SmallHeapFixture {
     void listEverything() throws IOException, InterruptedException {
         client.await(client.call(new Diagnose()));
         for (int node = 0; node < cluster.size(); node++) {
-            for (String path :
-                    List.of("/v1/status", "/v1/tables", "/v1/feeds", "/v1/groups", "/v1/writers", "/v1/sources", "/v1/overview", "/metrics")) {
+            for (String path : List.of(
+                    "/v1/status",
+                    "/v1/tables",
+                    "/v1/feeds",
+                    "/v1/groups",
+                    "/v1/writers",
+                    "/v1/sources",
+                    "/v1/overview",
+                    "/metrics")) {
                 HttpResponse<String> answer = get(node, path);
                 while (answer.statusCode() == 429 || answer.statusCode() == 503) {
                     Thread.sleep(100);
