@@ -38,6 +38,8 @@ The first version let rivals outbid an opening while it settled. Seven of 119 se
 
 One of 200 later seeds restored a backup from the middle of a drop, of a name that was older than its logs' version 9. Such a life has no stamp to compare, so the home shard now notes that a drop has taken its life.
 
+Another seed showed that a new cluster's first names got that old life too, since logs adopt the version a little after the catalog. Such an opening now waits for them.
+
 ## What remains
 
 A name from 0.7.0 keeps the life that it has until it is dropped. If that drop is finished, and then every shard is recovered, some from before the drop and some from after, nothing tells the drop from a home that has lost the name. The old marks then hold.

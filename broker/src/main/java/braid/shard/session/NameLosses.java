@@ -38,7 +38,10 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
         Life latest = Collections.max(all, Comparator.comparingLong(held -> Life.idOf(held.life())))
                 .life();
         long id = Life.idOf(latest);
-        if (id == bid.epoch() || (id != Life.NONE && !wasDropped(latest, all))) {
+        // A log that has yet to adopt the cluster's version gives a new claim the life of release 0.7.0.
+        boolean isUnused = latest == null
+                && all.stream().allMatch(held -> held.checkpoint() == null && held.marks().marks().isEmpty());
+        if (id == bid.epoch() || (id != Life.NONE && !isUnused && !wasDropped(latest, all))) {
             return latest;
         }
         int lastShard = map.ranges().stream().mapToInt(ShardRange::shard).max().orElse(0);
