@@ -17,6 +17,7 @@ import braid.compaction.Compaction;
 import braid.config.NodeConfig.Policy;
 import braid.latest.ValueFile;
 import braid.model.Table;
+import braid.protocol.TableProtocol.ListKeptTables;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
 import braid.simulation.RangeMoves;
@@ -263,6 +264,9 @@ final class SnapshotLivesTest extends Story {
         restartTheDead();
         pass(5);
 
+        assertThat(world.await(cluster.operator.call(new ListKeptTables(List.of("orders"))))
+                        .tables())
+                .containsExactly("orders");
         assertThat(read(snapshotOf("orders"))).hasSize(1);
     }
 
