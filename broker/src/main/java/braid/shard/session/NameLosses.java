@@ -40,7 +40,9 @@ record NameLosses(List<Recovery> recoveries, List<Recovery> ofChanges, ShardMap 
         long id = Life.idOf(latest);
         // A log that has yet to adopt the cluster's version gives a new claim the life of release 0.7.0.
         boolean isUnused = latest == null
-                && all.stream().allMatch(held -> held.checkpoint() == null && held.marks().marks().isEmpty());
+                && all.stream()
+                        .allMatch(held -> held.checkpoint() == null
+                                && held.marks().marks().isEmpty());
         if (id == bid.epoch() || (id != Life.NONE && !isUnused && !wasDropped(latest, all))) {
             return latest;
         }
