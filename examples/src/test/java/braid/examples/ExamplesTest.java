@@ -224,6 +224,32 @@ class ExamplesTest {
     }
 
     @Test
+    void aMirrorFindsEachRowByItsKey(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String table = "CREATE TABLE items (id int PRIMARY KEY) WITH (autovacuum_enabled = off)";
+        postgres.execute(table + "; INSERT INTO items SELECT generate_series(1, 500)");
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("stock", url, "", "", List.of("*.*"), List.of(), "stock", 64))
+                .join();
+        String statistics = "SELECT %s FROM pg_stat_user_tables WHERE relname = 'items'";
+        try (Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            inMirror.execute(table);
+            Process mirror = launch(PostgresMirror.class, cluster.servers(), "stock.public.items", "items", mirrorUrl);
+            await(() -> count(second, "SELECT count(*) FROM pg_class WHERE relname = 'braid_owners'") == 1);
+            await(() -> count(second, "SELECT count(*) FROM braid_owners") == 500);
+            mirror.destroyForcibly().waitFor(); // A session reports its statistics when it ends.
+            await(() -> count(second, statistics.formatted("n_tup_ins")) >= 500);
+
+            assertThat(count(second, statistics.formatted("seq_tup_read"))).isLessThan(500);
+        }
+        sources.drop(source, false).join();
+    }
+
+    @Test
     void aWorkerThatLostItsStreamCannotSave(@TempDir Path folder) throws Exception {
         postgres = new Postgres(folder);
         braid.admin().createTable("prices", 1).join();

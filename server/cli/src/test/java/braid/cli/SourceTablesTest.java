@@ -111,6 +111,60 @@ final class SourceTablesTest extends SourceFixture {
     }
 
     @Test
+    void aPauseAmidTheDeletesOfADroppedTableNeedsNoRepair() throws Exception {
+        sql("""
+                create table orders (id int primary key); insert into orders values (1);
+                create table gone (id int primary key); insert into gone select generate_series(1, 100000)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        sql("drop table gone");
+        try (Reader deletes = braid.reader(ReadOptions.feed("shop.public.gone").from(Start.latest()))) {
+            await("the reader's place", () -> deletes.poll(Duration.ofMillis(100)) != null);
+            add().succeeded();
+            await("the first delete", () -> {
+                Batch batch = deletes.poll(Duration.ofMillis(100));
+                return batch != null && !batch.isEmpty();
+            });
+            shell.run("source", "pause", "shop").succeeded();
+        }
+        awaitState(SourceState.PAUSED);
+        sql("insert into orders values (2)");
+
+        shell.run("source", "resume", "shop").succeeded();
+
+        awaitEqual("orders");
+        await("the news", () -> news("public.gone").get("op").asText().equals("drop"));
+        assertThat(read("shop.public.gone", Start.snapshot())).isEmpty();
+    }
+
+    @Test
+    void partitionsThatAreThenExcludedThroughAParentStayAsTheyWere() throws Exception {
+        sql("""
+                create table events (id int) partition by range (id);
+                create table events_1 partition of events (primary key (id)) for values from (0) to (10);
+                create table jobs (id int primary key) partition by range (id);
+                create table old_jobs partition of jobs for values from (0) to (10) partition by range (id);
+                create table jobs_1 partition of old_jobs for values from (0) to (10);
+                create table jobs_2 partition of jobs for values from (10) to (20);
+                create table jobs_3 partition of jobs for values from (20) to (30);
+                insert into events values (1); insert into jobs values (1), (11), (21)""");
+        add().succeeded();
+        awaitEqual("jobs");
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        sql("drop table jobs_3");
+
+        add("--exclude", "public.events,public.old_jobs").succeeded();
+
+        await("the news", () -> news("public.jobs_3").get("op").asText().equals("drop")); // They come last.
+        catchUp("shop");
+        assertThat(rowsAfter(changes("shop.public.events_1"))).hasSize(1);
+        assertThat(rowsAfter(changes("shop.public.jobs"))).containsOnlyKeys("{\"id\":1}", "{\"id\":11}");
+        assertThat(news("public.events_1").get("op").asText()).isEqualTo("define");
+        assertThat(news("public.jobs_1").get("op").asText()).isEqualTo("define");
+    }
+
+    @Test
     void noProgressRecordVouchesForATableBetweenItsMigrationsNewsAndItsCopy() throws Exception {
         sql("create table orders (id int primary key); insert into orders values (1)");
         add().succeeded();

@@ -6,6 +6,7 @@ import braid.connector.StoredRows.Row;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.postgres.Capture;
 import braid.postgres.Checkpoint;
 import braid.postgres.Position;
 import braid.postgres.SourceConfig;
@@ -13,16 +14,20 @@ import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * After an add or a repair, deletes the rows that earlier generations wrote for tables and partitions that the database no longer has.
@@ -30,6 +35,7 @@ import java.util.stream.Stream;
  * source does not select keep theirs.
  */
 final class Leftovers {
+    private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
     private static final Set<ErrorCode> NO_SNAPSHOTS =
             Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND);
 
@@ -48,6 +54,9 @@ final class Leftovers {
 
     /** The schema and name of each table whose rows were deleted. */
     private final Set<List<String>> gone = new HashSet<>();
+
+    /** The root of each table that the database has and the source does not select, once that is known. */
+    private Optional<Map<List<String>, List<String>>> unselected = Optional.empty();
 
     /** Takes the names of the tables in Braid that may have such rows. */
     Leftovers(
@@ -74,17 +83,22 @@ final class Leftovers {
         return Set.copyOf(pending);
     }
 
-    /** Goes on as far as the looks in the background have come, just before a checkpoint is saved. Returns whether it wrote anything. */
-    boolean sweepSome(Checkpoint checkpoint) throws InterruptedException {
-        // The checkpoint's commit ends at its LSN, and the next commit can begin there.
-        Position at = new Position(checkpoint.generation(), checkpoint.lsn() - 1, 0);
+    /**
+     * Goes on as far as the looks in the background have come, just before a checkpoint is saved. Returns whether it wrote anything.
+     *
+     * @param savedLsn that of the last checkpoint which this run has saved, or 0. A successor looks in the database's log for each
+     *     position beyond that, so only that of a change will do there.
+     */
+    boolean sweepSome(Checkpoint checkpoint, long savedLsn) throws InterruptedException {
+        Position at = endOf(checkpoint.generation(), savedLsn);
         if (pending.isEmpty()
+                || savedLsn == 0
                 || checkpoint.heardThroughMicros() == 0 // No survey has said yet which tables there are.
                 || at.compareTo(Positions.decode(writer.highestPosition())) < 0) {
             return false;
         }
         if (looks.size() < pending.size()) {
-            beginLooks(checkpoint);
+            askForUnselected().ifPresent(roots -> beginLooks(checkpoint, roots));
         }
         boolean wrote = false;
         for (Look look : List.copyOf(looks.values())) {
@@ -102,8 +116,20 @@ final class Leftovers {
         return wrote;
     }
 
+    /** Only the database knows through which tables a partition is excluded. If it fails, the next checkpoint asks again. */
+    private Optional<Map<List<String>, List<String>>> askForUnselected() {
+        if (unselected.isEmpty()) {
+            try {
+                unselected = Optional.of(Capture.unselectedTables(config));
+            } catch (SQLException e) {
+                LOG.warn("The source {} cannot list its excluded tables: {}", spec.name(), e.getMessage());
+            }
+        }
+        return unselected;
+    }
+
     /** A table waits for its copies, which write the rows that have only moved to another partition. The news come last. */
-    private void beginLooks(Checkpoint checkpoint) {
+    private void beginLooks(Checkpoint checkpoint, Map<List<String>, List<String>> unselectedRoots) {
         List<Table> all = Stream.concat(
                         checkpoint.tables().values().stream(),
                         checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
@@ -117,18 +143,24 @@ final class Leftovers {
                     ? pending.size() > 1
                     : known.stream().anyMatch(table -> checkpoint.copies().containsKey(table.id()));
             if (!waits && !looks.containsKey(target)) {
-                StoredRows rows = leftIn(target, known, checkpoint.generation());
+                StoredRows rows = leftIn(target, known, unselectedRoots, checkpoint.generation());
                 looks.put(target, new Look(rows, scout.lookFor(rows)));
             }
         }
     }
 
-    private StoredRows leftIn(String target, List<Table> known, long generation) {
+    private StoredRows leftIn(String target, List<Table> known, Map<List<String>, List<String>> unselectedRoots, long generation) {
         Set<List<String>> present = known.stream()
                 .map(table -> List.of(table.schema(), table.name()))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        boolean isNews = target.equals(TableNames.ofNews(spec));
+        unselectedRoots.forEach((name, root) -> {
+            if (isNews ? !gone.contains(name) : TableNames.ofRoot(spec, root).equals(target)) {
+                present.add(name);
+            }
+        });
         Predicate<Row> isSelected;
-        if (target.equals(TableNames.ofNews(spec))) {
+        if (isNews) {
             Set<List<String>> deleted = Set.copyOf(gone);
             isSelected = row -> !row.op().equals("drop")
                     && (deleted.contains(nameOf(row))
@@ -148,7 +180,7 @@ final class Leftovers {
         client.await(writer.flush());
         boolean isNews = rows.target().equals(TableNames.ofNews(spec));
         rows.scan(client, (key, row) -> {
-            Bytes drop = dropOf(row, checkpoint, at);
+            Bytes drop = dropOf(row, checkpoint);
             gone.add(nameOf(row));
             writer.write(
                     rows.target(),
@@ -161,7 +193,8 @@ final class Leftovers {
     }
 
     /** Returns what the capture would have said, had it seen the table go. */
-    private Bytes dropOf(Row row, Checkpoint checkpoint, Position at) {
+    private Bytes dropOf(Row row, Checkpoint checkpoint) {
+        Position at = endOf(checkpoint.generation(), checkpoint.lsn());
         ObjectNode drop = Json.object().put("op", "drop");
         drop.putObject("source")
                 .put("connector", "postgresql")
@@ -175,6 +208,11 @@ final class Leftovers {
                 .put("ts_us", checkpoint.commitMicros())
                 .put("position", at.toString());
         return Json.write(drop);
+    }
+
+    /** A checkpoint's commit ends at its LSN, and the next commit can begin there. */
+    private static Position endOf(long generation, long checkpointLsn) {
+        return new Position(generation, checkpointLsn - 1, 0);
     }
 
     private boolean selects(Row row, String root) {

@@ -15,9 +15,12 @@ final class TableNames {
 
     private TableNames() {}
 
-    /** A name that has to be changed or cut ends with a hash, which keeps it apart from its like. */
     static String of(SourceSpec spec, Table table) {
-        List<String> parts = table.root();
+        return ofRoot(spec, table.root());
+    }
+
+    /** A name that has to be changed or cut ends with a hash, which keeps it apart from its like. */
+    static String ofRoot(SourceSpec spec, List<String> parts) {
         String plain = spec.tableNamed(String.join(".", parts));
         String fitted = spec.tableNamed(
                 parts.stream().map(part -> UNFIT.matcher(part).replaceAll("_")).collect(Collectors.joining(".")));

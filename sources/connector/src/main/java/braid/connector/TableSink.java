@@ -46,6 +46,7 @@ final class TableSink implements ChangeSink {
     private final Leftovers leftovers;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
     private Optional<Checkpoint> latest;
+    private volatile long savedLsn;
     private boolean hasBegun;
 
     /** The cluster's version at which the catalog was told of the progress table. It may only take that after an upgrade. */
@@ -170,7 +171,12 @@ final class TableSink implements ChangeSink {
                 checkpoint,
                 table -> targets.identityOf(nameOf(table)),
                 unswept.isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE);
-        CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> onSaved.accept(checkpoint, unswept));
+        CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> {
+            savedLsn = checkpoint.lsn();
+            if (checkpoint.owed() == null) { // Otherwise the tables have yet to be made, and another follows at once.
+                onSaved.accept(checkpoint, unswept);
+            }
+        });
         progress.prepare(checkpoint, unswept, saved);
         debts.settle(checkpoint, unswept, saved);
         return saved;
@@ -199,7 +205,7 @@ final class TableSink implements ChangeSink {
 
     private void sweepLeftovers(Checkpoint checkpoint) {
         try {
-            if (leftovers.sweepSome(checkpoint)) {
+            if (leftovers.sweepSome(checkpoint, savedLsn)) {
                 progress.onChange();
             }
         } catch (InterruptedException stopped) {

@@ -1,6 +1,8 @@
 package braid.postgres;
 
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,13 @@ public final class Capture {
         try (Database database = Database.takeOver(source)) {
             Slot.drop(database, source);
             Publication.dropIfOwn(database, source);
+        }
+    }
+
+    /** Returns the {@link Table#root} of each table that a source does not select, by its schema and name. */
+    public static Map<List<String>, List<String>> unselectedTables(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            return new TableSurvey(database, source).unselected();
         }
     }
 

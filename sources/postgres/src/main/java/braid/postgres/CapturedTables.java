@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which tables are captured, and under which name and key. When a table's changes cannot be passed on faithfully, it is
@@ -32,6 +33,7 @@ final class CapturedTables {
 
     private Map<String, Table> tables = Map.of();
     private Map<String, Suspension> suspended = Map.of();
+    private Checkpoint.@Nullable Owed owed;
     private boolean surveyWanted = true;
     private boolean everSurveyed;
 
@@ -41,7 +43,8 @@ final class CapturedTables {
         this.copier = copier;
         this.newPartitions = newPartitions;
         doubts = new DoubtTracker(start.doubts());
-        everSurveyed = start.heardThroughMicros() != 0;
+        owed = start.owed();
+        everSurveyed = start.heardThroughMicros() != 0 || owed != null || !start.tables().isEmpty();
         replace(start.tables(), start.suspended());
     }
 
@@ -55,6 +58,29 @@ final class CapturedTables {
 
     DoubtTracker doubts() {
         return doubts;
+    }
+
+    Checkpoint.@Nullable Owed owed() {
+        return owed;
+    }
+
+    /** Defines the tables that are owed, and begins to capture them. A checkpoint that has them must be saved. */
+    void defineOwed() throws SQLException, InterruptedException {
+        Checkpoint.Owed due = owed;
+        if (due == null) {
+            return;
+        }
+        owed = null;
+        output.goOnAt(due);
+        Map<String, Table> more = new HashMap<>(tables);
+        Map<String, Suspension> rest = new HashMap<>(suspended);
+        for (Table table : due.tables()) {
+            output.hand(json.define(output.nextPlace(), table));
+            copier.startCopy(table.id());
+            more.put(table.id(), table);
+            rest.remove(table.id());
+        }
+        replace(more, rest);
     }
 
     void wantSurvey() {
@@ -140,7 +166,10 @@ final class CapturedTables {
         return Optional.empty();
     }
 
-    /** Takes a survey's findings on, at its marker. Returns whether any definition or suspension changed. */
+    /**
+     * Takes a survey's findings on, at its marker. The tables that were not captured so far are only {@linkplain #owed owed} then.
+     * Returns whether any definition or suspension changes.
+     */
     boolean apply(TableSurvey.Result survey, long markerXid) throws SQLException, InterruptedException {
         List<Table> known = Stream.concat(
                         tables.values().stream(), suspended.values().stream().map(Suspension::table))
@@ -158,6 +187,7 @@ final class CapturedTables {
             }
         }
         List<Table> heardFromNow = new ArrayList<>();
+        List<Table> beginning = new ArrayList<>();
         for (Finding found : review.findings()) {
             Table table = found.table();
             if (nowSuspended.containsKey(table.id())) {
@@ -168,7 +198,16 @@ final class CapturedTables {
                 if (newlyHeard) {
                     heardFromNow.add(table);
                 }
-                capture(table, review.doubtAbout(table), newlyHeard, survey.snapshot(), markerXid);
+                Optional<String> doubt = review.doubtAbout(table);
+                if (doubt.isPresent()) {
+                    suspend(table, table.id() + " " + doubt.get());
+                }
+                Table earlier = tables.get(table.id());
+                if (earlier == null) {
+                    beginning.add(table);
+                } else {
+                    goOn(table, earlier, doubt.isPresent(), newlyHeard, survey.snapshot(), markerXid);
+                }
                 nowCaptured.put(table.id(), table);
             } else {
                 nowSuspended.put(table.id(), suspend(table, String.join(" ", found.problems())));
@@ -189,6 +228,11 @@ final class CapturedTables {
         if (nowCaptured.equals(tables) && nowSuspended.equals(suspended)) {
             return false;
         }
+        for (Table table : beginning) {
+            nowCaptured.remove(table.id());
+            Optional.ofNullable(suspended.get(table.id())).ifPresent(still -> nowSuspended.put(table.id(), still));
+        }
+        owed = beginning.isEmpty() ? null : output.owe(beginning);
         replace(nowCaptured, nowSuspended);
         return true;
     }
@@ -202,17 +246,13 @@ final class CapturedTables {
         return new Suspension(table, reason);
     }
 
-    private void capture(Table table, Optional<String> doubt, boolean newlyHeard, Snapshot snapshot, long markerXid)
+    private void goOn(Table table, Table earlier, boolean doubted, boolean newlyHeard, Snapshot snapshot, long markerXid)
             throws SQLException, InterruptedException {
-        Table earlier = tables.get(table.id());
-        boolean needsCopy = earlier == null || earlier.wasAdopted() || doubt.isPresent();
-        if (doubt.isPresent()) {
-            suspend(table, table.id() + " " + doubt.get());
-        }
-        if (earlier == null || needsCopy || !table.looksLike(earlier)) {
+        boolean needsCopy = earlier.wasAdopted() || doubted;
+        if (needsCopy || !table.looksLike(earlier)) {
             output.hand(json.define(output.nextPlace(), table));
         }
-        if (earlier != null && table.isRelabelledSince(earlier) && !newlyHeard) {
+        if (table.isRelabelledSince(earlier) && !newlyHeard) {
             doubts.onRelabelled(table, markerXid);
             surveyWanted = true;
         } else if (doubts.takeDueCopy(table, snapshot) || needsCopy) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a capture needs to go on after one transaction. It is plain data, which Jackson can write and read.
@@ -18,6 +19,7 @@ import java.util.function.Predicate;
  * @param tables the tables being captured, by id. It is the same object until a definition changes.
  * @param suspended why the other selected tables are not captured
  * @param rereads for each table, the keys of the rows whose latest change lacked an unchanged large value
+ * @param owed the definitions that come next, still in that transaction, or null
  */
 public record Checkpoint(
         Origin origin,
@@ -30,7 +32,8 @@ public record Checkpoint(
         Map<String, Copy> copies,
         Map<String, Set<List<String>>> rereads,
         Numbering numbering,
-        Doubts doubts) {
+        Doubts doubts,
+        @Nullable Owed owed) {
 
     /** Release 0.7.0 leaves the later parts out. */
     public Checkpoint {
@@ -41,7 +44,7 @@ public record Checkpoint(
     /** Returns the checkpoint with which a history begins. */
     static Checkpoint first(Origin origin, long generation, long lsn, Map<String, Suspension> suspended) {
         return new Checkpoint(
-                origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST, Doubts.NONE);
+                origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST, Doubts.NONE, null);
     }
 
     /** Returns the same with some tables left out until the next survey, which copies them. */
@@ -93,7 +96,8 @@ public record Checkpoint(
                 copies,
                 rereads,
                 numbering,
-                others);
+                others,
+                owed);
     }
 
     private Checkpoint with(
@@ -112,7 +116,8 @@ public record Checkpoint(
                 copies,
                 rereads,
                 numbering,
-                doubts);
+                doubts,
+                owed);
     }
 
     private static <T> Map<String, T> without(Map<String, T> byTable, Set<String> ids) {
@@ -133,6 +138,14 @@ public record Checkpoint(
     public record Numbering(boolean byRecord, Map<Long, Long> heardFrom) {
         static final Numbering FIRST = new Numbering(false, Map.of());
     }
+
+    /**
+     * Tables whose capture begins at a marker. This is saved before they are defined, since a reader counts on every change after a
+     * definition, and a successor could not tell whether the sink has one.
+     *
+     * @param index that of the first definition in the marker's transaction
+     */
+    public record Owed(List<Table> tables, long commitLsn, long commitMicros, int xid, long index) {}
 
     public record Suspension(Table table, String reason) {}
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import braid.postgres.Checkpoint.Numbering;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,18 @@ final class Output {
         transaction = begin;
         index = 0;
         passedAny = false;
+    }
+
+    /** Sets the next places aside for the definitions of some tables. Must be called at a marker. */
+    Checkpoint.Owed owe(List<Table> tables) {
+        PgOutput.Begin marker = requireNonNull(transaction);
+        return new Checkpoint.Owed(List.copyOf(tables), marker.commitLsn(), marker.commitMicros(), marker.xid(), index);
+    }
+
+    /** Makes the next places those that this session or an earlier one has set aside. */
+    void goOnAt(Checkpoint.Owed owed) {
+        begin(new PgOutput.Begin(owed.commitLsn(), owed.commitMicros(), owed.xid()));
+        index = owed.index();
     }
 
     /** Makes the next places those of a record's rows. */

@@ -68,6 +68,7 @@ final class Session implements AutoCloseable {
 
     /** Handles a message, or waits about a millisecond for one. */
     void step() throws SQLException, InterruptedException {
+        tables.defineOwed(); // Only a session's first step can find any.
         Optional<PgOutput.Message> message = stream.poll();
         if (message.isPresent()) {
             handle(message.get());
@@ -142,6 +143,11 @@ final class Session implements AutoCloseable {
         } else if (result.outdated()) {
             tables.wantSurvey();
         }
+        if (tables.owed() != null) {
+            checkpoint(commit);
+            checkpoints.awaitAll();
+            tables.defineOwed();
+        }
         List<Backfills.Request> requests = backfills.due(tables.captured());
         requests.forEach(request -> copier.startCopy(request.table()));
         boolean renumbered = output.upgrade();
@@ -181,6 +187,7 @@ final class Session implements AutoCloseable {
                 copier.copies(),
                 copier.rereads(),
                 output.numbering(),
-                tables.doubts().doubts()));
+                tables.doubts().doubts(),
+                tables.owed()));
     }
 }

@@ -7,9 +7,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Reads the definitions of a source's tables from the catalog, and takes no lock on them. Each partition of a partitioned table
@@ -48,6 +50,12 @@ final class TableSurvey {
     private static final String OF_USERS = " n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'";
     private static final String NAMES =
             "SELECT c.oid, top.oid, top.names " + WITH_TOPS + " WHERE c.relkind = 'r' AND" + OF_USERS;
+
+    private static final String ROOTS = """
+            SELECT top.names, ARRAY[n.nspname, c.relname]::text[] AS name,
+                   CASE WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = top.oid AND indisprimary)
+                       THEN ARRAY[top.schema, top.name] ELSE ARRAY[n.nspname, c.relname] END::text[] AS root
+            """ + WITH_TOPS + " WHERE c.relkind = 'r' AND" + OF_USERS;
 
     private static final String DEFINITIONS = """
             SELECT format('%I.%I', n.nspname, c.relname) AS id, n.nspname, c.relname, c.oid, c.relfilenode, c.relnatts,
@@ -156,6 +164,17 @@ final class TableSurvey {
         List<String> names = database.rowsInPages(NAMES_PER_PAGE, sql, row -> row.getString(1));
         database.connection().setAutoCommit(true);
         return names;
+    }
+
+    /** Returns the root of each table that is not selected, by its schema and name. */
+    Map<List<String>, List<String>> unselected() throws SQLException {
+        record Rooted(List<String> name, List<String> root, boolean selected) {}
+        beginReading();
+        Database.RowReader<Rooted> reader =
+                row -> new Rooted(texts(row, "name"), texts(row, "root"), selected.test(texts(row, "names")));
+        List<Rooted> tables = database.rowsInPages(NAMES_PER_PAGE, ROOTS, reader);
+        database.connection().setAutoCommit(true);
+        return tables.stream().filter(table -> !table.selected).collect(Collectors.toMap(Rooted::name, Rooted::root));
     }
 
     /** Finds a table whether or not it is selected. */

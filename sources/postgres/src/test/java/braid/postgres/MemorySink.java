@@ -108,7 +108,17 @@ final class MemorySink implements ChangeSink {
 
     /** Each partition saves some of its first unsaved changes. The rest are lost, with the unsaved checkpoints. */
     synchronized void crash(Random random) {
-        int[] cut = random.ints(PARTITIONS, 0, unsaved.size() + 1).toArray();
+        crashAt(random.ints(PARTITIONS, 0, unsaved.size() + 1).toArray());
+    }
+
+    /** Loses the unsaved checkpoints, and saves either all unsaved changes or none. */
+    synchronized void crash(boolean savesChanges) {
+        int[] cut = new int[PARTITIONS];
+        Arrays.fill(cut, savesChanges ? unsaved.size() : 0);
+        crashAt(cut);
+    }
+
+    private void crashAt(int[] cut) {
         for (int i = 0; i < unsaved.size(); i++) {
             if (i < cut[partitionOf(unsaved.get(i))]) {
                 store(unsaved.get(i));
