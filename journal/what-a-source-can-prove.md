@@ -43,6 +43,14 @@ One budget for everything would deadlock: a source holds its chunk until the mar
 
 Its hard part is the excuse for a missing change. Notices alone cannot be one, or a source that suspends everything would pass. Steps alone cannot either, or a silent gap would. So a gap runs from a step that can cause one, or from a suspension, to the table's next definition; each notice needs a step as its cause; and one table is never altered. Two first forms raised false alarms. A marker's time is earlier than its place in the log, so a gap ends at a place. And a definition can stem from a survey before the step, so it counts only after another marker.
 
+A second reader found each of those corrections needed, and each wider than the promise:
+
+- A gap excuses a whole transaction that began before the definition, though the source leaves out only the rows that were written by then.
+- Any suspension with a cause is a gap, also for a migration that should leave the live changes whole, and for all partitions of the root. Progress records are not judged within it.
+- If a definition follows its step before a second marker is seen, the gap runs on to the table's next definition, however much later that is.
+
+So the model can miss a lost single change of a migrated table. The table that is never altered has such gaps only around an add or a repair, and the final comparison has none.
+
 All three of CI's seeds fail on 0.7.0: with lost inserts, a false progress record, an unannounced gap and a stale enum label.
 
 It has no forced recovery, erasure or mirror among its steps, and its standby is one that never answers. The seed fixes the steps but not their timing, so a failure may need several runs to show again.

@@ -20,6 +20,7 @@ final class Publisher {
     private static final String LONG_WAIT = "2s";
 
     private static final String SHORT_WAIT = "20ms";
+    private static final String LOCKED = "is locked, and will be published once it is free.";
 
     /** The first cluster version whose sources all take a root out again when one of its partitions loses its key. */
     private static final int ROOTS_SINCE = 9;
@@ -104,10 +105,15 @@ final class Publisher {
         List<Finding> settled = new ArrayList<>();
         for (Finding found : survey.findings()) {
             String id = found.table().id();
-            String why = refusals.getOrDefault(id, "is locked, and will be published once it is free.");
+            String why = refusals.getOrDefault(id, LOCKED);
             settled.add(awaitsPublication(found) ? found.with(found.table(), List.of(id + " " + why)) : found);
         }
         return survey.with(settled);
+    }
+
+    /** Returns whether all that is wrong with a table is that it was locked, or was made while the others were published. */
+    static boolean willListLater(Finding found) {
+        return found.problems().equals(List.of(found.table().id() + " " + LOCKED));
     }
 
     private static boolean awaitsPublication(Finding found) {

@@ -54,6 +54,8 @@ final class Review {
         knownTables.stream().filter(doubts::wasWritten).filter(this::hasMoved).forEach(this::onWrittenAndMoved);
         findings.forEach(finding -> foundById.put(finding.table().id(), finding.table()));
         doubts.vanished(survey.snapshot(), found.keySet()).forEach(table -> vanished.put(table.id(), table));
+        findings.stream().filter(Publisher::willListLater).map(Finding::table).forEach(this::onUnlisted);
+        findings.removeIf(finding -> tooNew.containsKey(finding.table().id()));
     }
 
     List<Finding> findings() {
@@ -64,7 +66,7 @@ final class Review {
         return found.keySet();
     }
 
-    /** Returns the adopted partitions that came after the survey's snapshot. The next survey judges them. */
+    /** Returns the adopted partitions that came after the survey's snapshot, or are not listed yet. A later survey judges them. */
     Map<String, Table> tooNew() {
         return tooNew;
     }
@@ -128,6 +130,18 @@ final class Review {
                 && survey.sendsAttached()
                 && table.file() == table.oid()
                 && !vanished.containsKey(table.id());
+    }
+
+    /** A new partition's changes come through its root, so it stays adopted until the publication lists it too. */
+    private void onUnlisted(Table table) {
+        Table earlier = known.getOrDefault(table.id(), table);
+        Table byOid = knownByOid.getOrDefault(table.oid(), table);
+        if (isNewUnderPublishedRoot(table)
+                && earlier.equals(byOid)
+                && table.hasStayedInPlaceSince(earlier)
+                && !vanished.containsKey(table.id())) {
+            tooNew.put(table.id(), earlier);
+        }
     }
 
     private boolean hasMoved(Table partition) {

@@ -21,6 +21,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PartitionsTest extends SourceFixture {
     private static final String OLD = "public.jobs_old";
@@ -65,6 +67,27 @@ final class PartitionsTest extends SourceFixture {
 
         catchUp();
         assertThat(sink.changes(NEXT, CREATE, UPDATE, DELETE)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewPartitionThatCannotBeListedYetLosesNoChange(boolean usedBeforeTheSurvey) throws Exception {
+        follow();
+        stopCapture();
+        sql(MAKE_NEXT + "; " + (usedBeforeTheSurvey ? USE_NEXT : ""));
+        try (Connection indexing = postgres.connect();
+                Statement statement = indexing.createStatement()) {
+            statement.execute("begin; lock table jobs_next in share update exclusive mode");
+            startCapture();
+            hearAll();
+            sql(USE_NEXT + "; insert into jobs values (201, 0)");
+            hearAll();
+            statement.execute("commit");
+        }
+
+        assertCopied(NEXT);
+        assertThat(sink.changes(NEXT, CREATE, UPDATE, DELETE)).hasSize(usedBeforeTheSurvey ? 7 : 4);
+        assertThat(sink.changes(NEXT, SUSPEND)).hasSize(isRelease14() ? 1 : 0);
     }
 
     @Test
