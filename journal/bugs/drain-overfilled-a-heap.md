@@ -10,6 +10,6 @@ already give. The status names the heap that is too small.
 
 **Cost.** Such a drain waits, and a lost copy is not rebuilt, until a heap grows or a node is added.
 
-**Left.** With `cluster.moves=true`, the nodes of a move's new shards are chosen without regard to their heaps. Only copies are bounded.
+**Left.** With `cluster.moves=true`, the nodes of a move's new shards are chosen without regard to their heaps. Only copies are bounded. `SmallHeapMovesTest` shows it, and is expected to fail.
 
 **Test.** `TableRoomTest.aNodeIsGivenNoMoreReplicasThanItsHeapHoldsThePartitionsOf`.
