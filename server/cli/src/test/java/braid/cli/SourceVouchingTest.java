@@ -7,6 +7,7 @@ import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.SourceState;
+import braid.protocol.SourceProtocol.TableState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +60,22 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(read(USERS, Start.snapshot())).hasSize(100);
         shell.run("source", "resume", "shop").succeeded();
         assertThat(rowsAfter(orders.get()).size()).isEqualTo(200_000);
+    }
+
+    @Test
+    void aNewPartitionBesideASuspendedOneHoldsNoSnapshotUp() throws Exception {
+        sql("""
+                create table users (id int primary key) partition by range (id);
+                create table users_1 partition of users for values from (0) to (10); insert into users values (1)""");
+        add().succeeded();
+        awaitEqual("users");
+        sql("create unlogged table scratch partition of users for values from (10) to (20)");
+        await("the suspension", () -> status().progress().count(TableState.SUSPENDED) == 1);
+
+        sql("create table users_3 partition of users for values from (20) to (30)");
+        await("the partition", () -> status().progress().count(TableState.LIVE) == 2);
+
+        assertThat(read(USERS, Start.snapshot())).hasSize(1);
     }
 
     @Test

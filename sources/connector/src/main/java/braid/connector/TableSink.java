@@ -123,9 +123,7 @@ final class TableSink implements ChangeSink {
             case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
-                if (!latest.orElseThrow()
-                        .tables()
-                        .containsKey(change.definition().id())) {
+                if (beginsFirstCopy(change.definition())) {
                     note(
                             List.of(),
                             List.of(targets.make(table, spec.partitions()).id()));
@@ -180,6 +178,15 @@ final class TableSink implements ChangeSink {
         progress.prepare(checkpoint, unswept, saved);
         debts.settle(checkpoint, unswept, saved);
         return saved;
+    }
+
+    /** The copy after a suspension counts as one. That of a further partition of a captured table does not. */
+    private boolean beginsFirstCopy(Table defined) {
+        Checkpoint before = latest.orElseThrow();
+        return !before.tables().containsKey(defined.id())
+                && (before.suspended().containsKey(defined.id())
+                        || before.tables().values().stream()
+                                .noneMatch(other -> other.root().equals(defined.root())));
     }
 
     /** Waits until all changes so far are saved. */
