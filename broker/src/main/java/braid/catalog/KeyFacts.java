@@ -47,9 +47,9 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
 
     /**
      * Throws if a key of a table may have rows in two partitions. Each partition is compacted by itself and gives up its deletes, so
-     * nothing would say which row counts.
+     * nothing would say which row counts. Nobody is asked to vouch before the cluster's version can record it.
      */
-    public void requireOnePartitionEach(Feed own) {
+    public void requireOnePartitionEach(Feed own, Catalog catalog) {
         Table table = own.tables().get(0);
         if (!table.pinned() || table.partitions() == 1) {
             return;
@@ -60,7 +60,7 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
                     table,
                     "it has gained partitions or changed its partitioner since it had records. Instead, " + remedy);
         }
-        if (needsVouching(own)) {
+        if (needsVouching(own) && Keeping.hasAllFields(catalog)) {
             throw refusal(
                     table,
                     "its partitioner is 'any'. If its producers keep each key in one partition, run 'braid table set %s --keep latest --complete'. If not, "

@@ -53,7 +53,7 @@ final class CompleteSnapshots {
                         .filter(table -> table.pinned()
                                 && Keeping.of(catalog, table.id()).latest())
                         .flatMap(table -> Stream.ofNullable(catalog.feed(table.id())))
-                        .forEach(own -> Keeping.of(catalog, own.id()).keyFacts().requireOnePartitionEach(own));
+                        .forEach(own -> Keeping.of(catalog, own.id()).keyFacts().requireOnePartitionEach(own, catalog));
             }
         };
         return completedFuture(null)

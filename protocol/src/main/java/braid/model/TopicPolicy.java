@@ -22,6 +22,8 @@ public record TopicPolicy(
 
     public static final String RETENTION = "retention.ms";
 
+    private static final String SIZE = "retention.bytes";
+
     public record Setting(String name, String value) {}
 
     /** Returns this, or throws if no table can have it. */
@@ -64,7 +66,7 @@ public record TopicPolicy(
 
     /** Returns the most that each partition may keep of compacted records, or 0 for no limit. */
     public long valueBytes() {
-        return deletes() && retention.limitsSize() ? Math.max(0, numberOf("retention.bytes")) : 0;
+        return deletes() && retention.limitsSize() ? Math.max(0, numberOf(SIZE)) : 0;
     }
 
     private long numberOf(String setting) {
@@ -91,6 +93,13 @@ public record TopicPolicy(
         }
         return new TopicPolicy(
                 history, new CompactionRules(requireNonNull(compaction).tombstoneMillis(), history.millis()), settings);
+    }
+
+    /** Returns this policy under an operator's size limit, which replaces the one that a client gave. */
+    public TopicPolicy sizedAs(TableRetention history) {
+        List<Setting> settings = new ArrayList<>(given);
+        settings.removeIf(each -> each.name.equals(SIZE));
+        return new TopicPolicy(history, compaction, settings);
     }
 
     /** Returns the value that a client gave to a setting, if any. */

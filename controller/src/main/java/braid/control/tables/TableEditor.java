@@ -159,9 +159,13 @@ final class TableEditor {
         }
 
         TopicPolicy policy = GivenSettings.policyOf(catalog, table.id());
+        boolean replacesSize = change.after().bytes() != now.bytes() && policy.valueBytes() > 0;
+        TopicPolicy sized = replacesSize ? policy.sizedAs(change.after()) : policy;
         if (change.after().millis() != now.millis()
                 && policy.expiresValuesWithin(change.after(), catalog.retentionMillis())) {
-            replacePolicy(draft, table, policy.keepingAllFor(change.after()), change.ticket());
+            replacePolicy(draft, table, sized.keepingAllFor(change.after()), change.ticket());
+        } else if (replacesSize) {
+            replacePolicy(draft, table, sized, change.ticket());
         } else {
             removeRecord(draft, RetentionRules.OF_TABLE, table);
             setRetention(draft, table, change.after());

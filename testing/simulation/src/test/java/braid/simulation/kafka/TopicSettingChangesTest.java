@@ -3,7 +3,14 @@ package braid.simulation.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.catalog.Catalog;
+import braid.catalog.RangeMove;
+import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
+import braid.model.ClusterSettings;
+import braid.model.Table;
+import braid.simulation.RangeMoves;
+import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -34,6 +41,40 @@ final class TopicSettingChangesTest extends TopicStory {
         await(() -> !hasFilesOfValues());
         assertThat(readFrom(1)).isEqualTo(REFUSED);
         assertThat(readFromTheBeginning()).isEqualTo(all(3, 4, 5));
+    }
+
+    @Test
+    void compactedRecordsOutlastAMoveAfterTheEndOfCompaction() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(4)), SMALL.withMoves(new Moves(false, 20_000_000))), 4, 1);
+        connect();
+        create("cleanup.policy=compact");
+        write("a=1", "b=1", "a=2");
+        pass(PAST_HISTORY);
+        alter("cleanup.policy=delete", "retention.ms=120000");
+        RangeMoves.start(
+                cluster, List.of(0), List.of(new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
+
+        pass(80);
+        assertThat(readFromTheBeginning()).isEqualTo(all(1, 2));
+
+        pass(40);
+        await(() ->
+                leaderOf(Catalog.SHARD).node().context().catalog().shardMap().range(0) == null);
+    }
+
+    @Test
+    void anOperatorWhoLiftsTheSizeLimitLiftsItForTheCompactedRecordsToo() {
+        startCluster();
+        create("cleanup.policy=compact,delete", "retention.ms=-1", "retention.bytes=20000");
+        var admin = cluster.operator.admin();
+        world.await(admin.previewRetention(TOPIC, null, ClusterSettings.NO_SIZE_LIMIT)
+                .thenCompose(admin::changeRetention));
+        for (int i = 0; i < 300; i++) {
+            write(i + "=" + world.noise(1_000));
+        }
+        pass(PAST_HISTORY);
+
+        assertThat(readFromTheBeginning().offsets()).hasSize(300);
     }
 
     @Test

@@ -63,6 +63,10 @@ abstract class TopicStory extends Story {
 
     final void startCluster(Policy policy) {
         start(new Plan(3, 2, policy, SMALL), 4, 1);
+        connect();
+    }
+
+    final void connect() {
         kafka = new SimKafkaClient(cluster, cluster.newHost("kafka")).patiently();
         kafka.introduceAs("apache-kafka-java");
     }
