@@ -58,7 +58,8 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
         if ((placedAmong == 0 ? table.ranges() : placedAmong) != table.partitions()) {
             throw refusal(
                     table,
-                    "it has gained partitions or changed its partitioner since it had records. Instead, " + remedy);
+                    "it has gained partitions or changed its partitioner, and is not known to have been empty then. Instead, "
+                            + remedy);
         }
         if (needsVouching(own) && Keeping.hasAllFields(catalog)) {
             throw refusal(

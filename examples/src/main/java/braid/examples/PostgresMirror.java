@@ -44,7 +44,8 @@ public final class PostgresMirror {
                     SELECT t FROM pg_type t WHERE oid = type
                     UNION ALL SELECT base FROM chain JOIN pg_type base ON base.oid = (t).typbasetype)
                 SELECT t FROM chain WHERE (t).typbasetype = 0 $$;
-            CREATE FUNCTION pg_temp.input(value jsonb, is_bytes boolean, delimiter text) RETURNS text LANGUAGE plpgsql AS $$
+            CREATE FUNCTION pg_temp.input(value jsonb, is_bytes boolean, delimiter text) RETURNS text
+            LANGUAGE plpgsql IMMUTABLE AS $$
             BEGIN
                 IF jsonb_typeof(value) = 'array' THEN
                     RETURN '{' || array_to_string(ARRAY(

@@ -1,6 +1,7 @@
 package braid.kafka.group;
 
 import braid.kafka.connection.Caller;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GetGroupTicket;
@@ -9,6 +10,7 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.server.FrontendContext;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +19,15 @@ import java.util.concurrent.CompletableFuture;
  * The groups that this frontend coordinates. One is read when a request names it, and let go when it is empty or moves.
  */
 public final class KafkaCoordinator {
-    /** Each owner has a group's memory to itself. Only the true owner's can be read from the cluster, or stored. */
-    private record Key(String owner, String name) {}
+    /**
+     * Each owner has a group's memory to itself. Only the true owner's can be read from the cluster, or stored. A group without an owner
+     * counts as its namesake's, since a second copy would hear no heartbeats and expel the members.
+     */
+    private record Key(String owner, String name) {
+        Key {
+            owner = owner.isEmpty() ? name : owner;
+        }
+    }
 
     private final FrontendContext context;
     private final Caller own;
@@ -51,26 +60,40 @@ public final class KafkaCoordinator {
 
     public CompletableFuture<StoredGroup> find(Caller caller, String name) {
         Key key = new Key(caller.owner, name);
-        StoredGroup known = groups.get(key);
-        if (known != null && known.hasAdmitted(caller) && !known.hasFailed() && !known.isIdle()) {
-            return CompletableFuture.completedFuture(known);
+        Key ownerless = new Key("", name);
+        boolean mayUseEither = !key.equals(ownerless) && caller.identity.owns(name, "");
+        for (Key each : mayUseEither ? List.of(key, ownerless) : List.of(key)) {
+            StoredGroup known = groups.get(each);
+            if (known != null && known.hasAdmitted(caller) && !known.hasFailed() && !known.isIdle()) {
+                return CompletableFuture.completedFuture(known);
+            }
         }
-        return read(caller, key).thenApply(stored -> stored.admit(caller));
+        CompletableFuture<Key> home = mayUseEither
+                ? keyOf(name)
+                        .thenApply(stored -> stored.equals(ownerless) ? ownerless : key)
+                        .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
+                                ? CompletableFuture.completedFuture(key)
+                                : CompletableFuture.failedFuture(failure))
+                : CompletableFuture.completedFuture(key);
+        return home.thenCompose(found -> read(caller, found)).thenApply(stored -> stored.admit(caller));
     }
 
     /** Returns a group that exists, whoever owns it. Nobody is admitted to it, so check the caller's right for each request. */
     public CompletableFuture<StoredGroup> findAny(String name) {
+        return keyOf(name).thenCompose(key -> read(own, key)).thenApply(stored -> {
+            if (!stored.exists()) {
+                stored.close();
+                throw elsewhere();
+            }
+            return stored;
+        });
+    }
+
+    private CompletableFuture<Key> keyOf(String name) {
         return own.client
                 .groups()
                 .show(name)
-                .thenCompose(status -> read(own, new Key(status.group().owner(), name)))
-                .thenApply(stored -> {
-                    if (!stored.exists()) {
-                        stored.close();
-                        throw elsewhere();
-                    }
-                    return stored;
-                });
+                .thenApply(status -> new Key(status.group().owner(), name));
     }
 
     private CompletableFuture<StoredGroup> read(Caller caller, Key key) {
