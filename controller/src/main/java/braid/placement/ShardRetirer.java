@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Emptied;
-import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.RecoveredRanges;
 import braid.catalog.Schema;
@@ -97,20 +96,7 @@ public final class ShardRetirer {
     private boolean isDue(RangeMove move) {
         return loop.nowMicros() - doneSince.getOrDefault(move.id(), loop.nowMicros()) >= stayMicros
                 && move.ending().stream()
-                        .allMatch(shard -> catalog.shardMap().before(shard).isEmpty())
-                && !hasCompactedRecordsBefore(endOf(move));
-    }
-
-    /** They stay only while nothing from after the end of compaction is gone, and without its predecessors a shard lacks all before its start. */
-    private boolean hasCompactedRecordsBefore(long end) {
-        return catalog.all(Keeping.KIND, "").stream().anyMatch(table -> table.hasEnded() && !table.standsInFor(end));
-    }
-
-    private long endOf(RangeMove move) {
-        return catalog.shardMap().ranges().stream()
-                .filter(range -> move.ending().contains(range.shard()))
-                .mapToLong(ShardRange::until)
-                .reduce(Stamps.NONE, Math::max);
+                        .allMatch(shard -> catalog.shardMap().before(shard).isEmpty());
     }
 
     private CompletableFuture<Void> retireIfEmpty(RangeMove move) {
@@ -133,7 +119,10 @@ public final class ShardRetirer {
      */
     private CompletableFuture<Boolean> hasRemains(RangeMove move) {
         List<ShardRange> ranges = catalog.shardMap().ranges();
-        long end = endOf(move);
+        long end = ranges.stream()
+                .filter(range -> move.ending().contains(range.shard()))
+                .mapToLong(ShardRange::until)
+                .reduce(Stamps.NONE, Math::max);
         return anyOf(move.ending().stream().map(shard -> leaders.call(new ReadRemains(shard))))
                 .thenCompose(any -> any
                         ? completedFuture(true)

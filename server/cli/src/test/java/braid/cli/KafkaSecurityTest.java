@@ -284,6 +284,28 @@ final class KafkaSecurityTest extends SecuredFixture {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"READ", "ADMIN"})
+    void aToolThatDescribesADeclaredGroupSeesItsLiveMembers(Level level) throws Exception {
+        String name = "declared-" + level.ordinal();
+        cluster.admin.groups().declare(name, "changes", Start.earliest()).join();
+        String ofTeam =
+                cluster.token(name, List.of(new Right(Level.READ, "changes"))).secret();
+        try (var tool = Admin.create(settings(cluster.token(level, "*").secret(), Map.of()))) {
+            Callable<Collection<?>> members = () -> tool.describeConsumerGroups(List.of(name))
+                    .all()
+                    .get()
+                    .get(name)
+                    .members();
+            try (var team = consumer(ofTeam, Map.of("group.id", name))) {
+                team.subscribe(List.of("changes"));
+                firstValue(team);
+                assertThat(members.call()).hasSize(1);
+            }
+            assertThat(members.call()).isEmpty();
+        }
+    }
+
     @Test
     void aGroupWithMembersGivesItsOwnersOtherTokensNoMoreThanTheirRights() {
         Map<String, Object> group = Map.of("group.id", "audit");

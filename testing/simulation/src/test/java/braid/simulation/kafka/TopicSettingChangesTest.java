@@ -54,12 +54,11 @@ final class TopicSettingChangesTest extends TopicStory {
         RangeMoves.start(
                 cluster, List.of(0), List.of(new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
 
-        pass(80);
-        assertThat(readFromTheBeginning()).isEqualTo(all(1, 2));
-
-        pass(40);
         await(() ->
                 leaderOf(Catalog.SHARD).node().context().catalog().shardMap().range(0) == null);
+        pass(PAST_HISTORY);
+
+        assertThat(readFromTheBeginning()).isEqualTo(all(1, 2));
     }
 
     @Test
