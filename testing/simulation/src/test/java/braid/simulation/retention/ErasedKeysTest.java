@@ -1,5 +1,7 @@
 package braid.simulation.retention;
 
+import braid.simulation.ExpectedToFail;
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -149,6 +151,25 @@ class ErasedKeysTest extends Story {
         assertThat(filesWith(SECRET)).isEmpty();
         pass(10);
         assertThat(ailments()).doesNotContain(Ailment.ERASURE_OVERDUE);
+    }
+
+    @ExpectedToFail
+    void aDeadNodeThatNeverHadTheValueHoldsUpNoErasure() {
+        startWith(5, SMALL);
+        put("ada", SECRET);
+        pass(1);
+        List<String> files = filesWith(SECRET);
+        cluster.nodes.stream()
+                .filter(node -> files.stream().noneMatch(file -> file.startsWith(node.name())))
+                .reduce((first, last) -> last)
+                .orElseThrow()
+                .host
+                .kill();
+        erase();
+        pass(70);
+
+        assertThat(filesWith(SECRET)).isEmpty();
+        assertThat(status().state()).as(SYMPTOM).isEqualTo(ErasureState.ERASED);
     }
 
     @Test
