@@ -25,6 +25,7 @@ import braid.replication.ReplicaStatus;
 import braid.shard.Shards;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -120,7 +121,8 @@ public final class ReplicaAssigner {
                         return plan(
                                 node -> census.isUp(node) && census.canSave(node),
                                 shard -> canBeCopied(shard, census),
-                                stalled);
+                                stalled,
+                                TableRoom.mostReplicas(catalog, census.reports()));
                     })
                     .thenCompose(
                             plan -> editor.edit(draft -> carryOut(draft, plan)).thenCompose(done -> startMoves(plan)));
@@ -141,17 +143,18 @@ public final class ReplicaAssigner {
                         || !leftToBalancer().isEmpty()
                         || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
-                : plan(node -> true, shard -> true, Set.of())
+                : plan(node -> true, shard -> true, Set.of(), Map.of())
                         .thenApply(plan -> plan.changes.isEmpty() && plan.moves.isEmpty());
     }
 
     /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
-    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled) {
+    private CompletableFuture<Plan> plan(
+            IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled, Map<Integer, Long> mostReplicas) {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
         Set<Integer> shunned = stalls.shunned();
-        Function<List<Holding>, PlacementPlanner> planner =
-                some -> new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled);
+        Function<List<Holding>, PlacementPlanner> planner = some ->
+                new PlacementPlanner(members, some, isFit, isLed, shunned::contains, stalled).within(mostReplicas);
         Worker worker = context.host().worker(PlacementPlanner.WORKER);
         if (!context.config().tuning().moves().areOn()) {
             return worker.submit(
@@ -180,6 +183,7 @@ public final class ReplicaAssigner {
                             isLed.and(shard -> !leaving.contains(shard)),
                             shunned::contains,
                             stalled)
+                    .within(mostReplicas)
                     .repairs();
             boolean mayEvenOut = isStill && repairs.isEmpty() && leaving.isEmpty();
             List<Wanted> moves = !mayMove

@@ -3,6 +3,7 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.NamedWriter;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Feed;
@@ -12,20 +13,32 @@ import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.Reshape;
+import braid.protocol.CompactedProtocol;
+import braid.protocol.ErasureProtocol;
+import braid.protocol.ErasureProtocol.Erase;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.NamedWriterProtocol;
+import braid.protocol.NamedWriterProtocol.OpenWriter;
+import braid.protocol.NamedWriterProtocol.ResumeWriter;
+import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.protocol.SourceProtocol;
+import braid.protocol.TableProtocol;
+import braid.protocol.TableProtocol.SetKeeping;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.Message;
 import braid.wire.Vocabulary;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,10 +53,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.MethodOrderer;
@@ -73,6 +89,15 @@ class FuzzTest extends SmallHeapFixture {
             List.of(Advance.class, Join.class, Sync.class, SeekGroup.class, WriteKafkaGroup.class);
 
     private static final List<Class<?>> CATALOG_CHANGES = List.of(CreateTable.class, CreateFeed.class, Reshape.class);
+
+    private static final Set<Class<?>> OF_TABLES = Set.of(
+            TableProtocol.class,
+            ErasureProtocol.class,
+            CompactedProtocol.class,
+            NamedWriterProtocol.class,
+            SourceProtocol.class);
+
+    private static final int PATTERN_MILLIS = 120_000;
 
     private interface Fuzzer {
         void run(Mutator mutator, int node) throws Exception;
@@ -141,6 +166,67 @@ class FuzzTest extends SmallHeapFixture {
                 .filteredOn(api -> !answered.contains(api.apiKey()))
                 .as("requests that were never answered")
                 .isEmpty();
+    }
+
+    @Test
+    @Order(2)
+    void noPatternOfASubscriptionStopsANode() throws Exception {
+        Set<Errors> answers = ConcurrentHashMap.newKeySet();
+        inParallel((mutator, node) -> {
+            for (int round = 0; round < 25 * ROUNDS; round++) {
+                mutator.nextRequest();
+                String pattern = RandomPatterns.next(mutator);
+                var join = new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId("patterns" + mutator.random.nextInt(12))
+                        .setMemberId("member" + mutator.random.nextInt(3))
+                        .setRebalanceTimeoutMs(1000)
+                        .setTopicPartitions(List.of())
+                        .setSubscribedTopicRegex(pattern.substring(0, Math.min(pattern.length(), 10_000)));
+                try (RawSocket raw = kafka(node)) {
+                    raw.socket.setSoTimeout(PATTERN_MILLIS);
+                    answers.add(
+                            Errors.forCode(((ConsumerGroupHeartbeatResponseData) raw.callKafka(join, 1)).errorCode()));
+                } catch (SocketTimeoutException endless) {
+                    throw new AssertionError("No answer to the pattern " + pattern, endless);
+                } catch (IOException sentAway) {
+                    assertAllUp(); // A node that was paused does that.
+                }
+            }
+        });
+        assertThat(answers).contains(Errors.NONE, Errors.INVALID_REGULAR_EXPRESSION);
+    }
+
+    /** Made-up tickets and names stop most requests early. These have good tickets, and meet latest values and a named writer. */
+    @Test
+    @Order(2)
+    void noRequestAboutTablesErasuresWritersOrSourcesStopsANode() throws Exception {
+        Feed kept = client.await(client.admin().keepingLatest().createTable("kept", 8, "", 2));
+        try (NamedWriter writer = client.namedWriter(kept.name())) {
+            writer.put(kept.name(), NativeRequests.KEY, Bytes.utf8("value"), NativeRequests.KEY);
+            client.await(writer.checkpoint(Bytes.utf8("state")));
+        }
+        List<Class<?>> types = NativeRequests.TYPES.stream()
+                .filter(type -> Request.class.isAssignableFrom(type) && OF_TABLES.contains(type.getDeclaringClass()))
+                .toList();
+        List<Class<?>> required =
+                List.of(SetKeeping.class, Erase.class, OpenWriter.class, ResumeWriter.class, SaveCheckpoint.class);
+        Set<Class<?>> served = ConcurrentHashMap.newKeySet();
+        Located start = latest();
+        inParallel((mutator, node) -> {
+            NativeRequests requests = new NativeRequests(mutator, kept, start.stamp());
+            String own = "writer" + mutator.random.nextInt(1000);
+            for (int round = 0; round < (served.containsAll(required) ? 2 : 20) * ROUNDS; round++) {
+                String name = mutator.oneOf(List.of(kept.name(), own));
+                for (Class<?> type : types) {
+                    if (store(node, requests, type, name)) {
+                        served.add(type);
+                    }
+                }
+                get(node, "/v1/feeds/kept/changes?from=snapshot&wait=0s");
+            }
+        });
+        assertThat(served).containsAll(required);
+        listEverything();
     }
 
     @Test
@@ -223,7 +309,7 @@ class FuzzTest extends SmallHeapFixture {
         requests.fix("name", name);
         requests.fix(
                 "ticket",
-                CATALOG_CHANGES.contains(type)
+                Arrays.stream(type.getRecordComponents()).noneMatch(field -> field.getType() == GroupTicket.class)
                         ? (Object) client.await(client.call(new GetTicket())).number()
                         : client.await(client.call(new GetGroupTicket(name))));
         Message change = requests.make(type);
