@@ -1,6 +1,5 @@
 package braid.simulation.retention;
 
-import braid.simulation.ExpectedToFail;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +29,7 @@ import braid.protocol.ErasureProtocol.ErasureStatus;
 import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.MonitorProtocol.Ailment;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.HandProducer;
 import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster.Plan;
