@@ -73,6 +73,9 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 
 | Entry | Subject |
 | --- | --- |
+| [settings-of-latest-values](settings-of-latest-values.md) | What settings may do to latest values |
+| [short-headers](short-headers.md) | Short headers for rewritten history files |
+| [outsize-pages](outsize-pages.md) | Reading values of several megabytes on small heaps |
 | [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
 | [torn-or-damaged](torn-or-damaged.md) | A commit ends with a tail, so that damage never passes for a clean end |
 | [retention](retention.md) | Whose retention it is, and how an older cluster adopts one |
@@ -192,6 +195,10 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [postgres-capture](postgres-capture.md) | Capturing PostgreSQL |
 | [postgres-source](postgres-source.md) | Running a source in the nodes |
 | [named-writers](named-writers.md) | Copying an ordered source exactly once |
+| [lives-of-names](lives-of-names.md) | The lives of writers' names |
+| [postgres-migrations](postgres-migrations.md) | Following a database through migrations |
+| [what-a-source-can-prove](what-a-source-can-prove.md) | What a source can prove of its position |
+| [what-a-source-owes](what-a-source-owes.md) | What a source owes its tables |
 
 ## Security
 
@@ -230,6 +237,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 
 | Entry | Subject |
 | --- | --- |
+| [fixes-after-070](fixes-after-070.md) | The first fixes after 0.7.0: what was checked, regressions and what is open |
 | [account-of-the-round](account-of-the-round.md) | What became of each known bug of 0.6.0 |
 | [caveats](caveats.md) | Typed values, and a verdict on each caveat of the docs |
 | [changelog-in-full](changelog-in-full.md) | The changelog in full, up to 0.6.1 |

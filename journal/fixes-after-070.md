@@ -1,0 +1,1 @@
+# The first fixes after 0.7.0
