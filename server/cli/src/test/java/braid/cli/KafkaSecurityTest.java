@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.cli.SecuredCluster.Issued;
+import braid.client.Start;
 import braid.host.tls.Secrets;
 import braid.model.Right;
 import braid.model.Right.Level;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -49,6 +51,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class KafkaSecurityTest extends SecuredFixture {
@@ -281,6 +284,28 @@ final class KafkaSecurityTest extends SecuredFixture {
                             .get())
                     .containsAllEntriesOf(rewound);
             admin.deleteConsumerGroups(List.of("watched")).all().get();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"READ", "ADMIN"})
+    void aToolThatDescribesADeclaredGroupSeesItsLiveMembers(Level level) throws Exception {
+        String name = "declared-" + level.ordinal();
+        cluster.admin.groups().declare(name, "changes", Start.earliest()).join();
+        String ofTeam =
+                cluster.token(name, List.of(new Right(Level.READ, "changes"))).secret();
+        try (var tool = Admin.create(settings(cluster.token(level, "*").secret(), Map.of()))) {
+            Callable<Collection<?>> members = () -> tool.describeConsumerGroups(List.of(name))
+                    .all()
+                    .get()
+                    .get(name)
+                    .members();
+            try (var team = consumer(ofTeam, Map.of("group.id", name))) {
+                team.subscribe(List.of("changes"));
+                firstValue(team);
+                assertThat(members.call()).hasSize(1);
+            }
+            assertThat(members.call()).isEmpty();
         }
     }
 
