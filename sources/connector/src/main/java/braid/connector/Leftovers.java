@@ -149,7 +149,8 @@ final class Leftovers {
         }
     }
 
-    private StoredRows leftIn(String target, List<Table> known, Map<List<String>, List<String>> unselectedRoots, long generation) {
+    private StoredRows leftIn(
+            String target, List<Table> known, Map<List<String>, List<String>> unselectedRoots, long generation) {
         Set<List<String>> present = known.stream()
                 .map(table -> List.of(table.schema(), table.name()))
                 .collect(Collectors.toCollection(HashSet::new));

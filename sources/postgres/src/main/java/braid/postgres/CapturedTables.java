@@ -44,7 +44,9 @@ final class CapturedTables {
         this.newPartitions = newPartitions;
         doubts = new DoubtTracker(start.doubts());
         owed = start.owed();
-        everSurveyed = start.heardThroughMicros() != 0 || owed != null || !start.tables().isEmpty();
+        everSurveyed = start.heardThroughMicros() != 0
+                || owed != null
+                || !start.tables().isEmpty();
         replace(start.tables(), start.suspended());
     }
 
@@ -246,7 +248,8 @@ final class CapturedTables {
         return new Suspension(table, reason);
     }
 
-    private void goOn(Table table, Table earlier, boolean doubted, boolean newlyHeard, Snapshot snapshot, long markerXid)
+    private void goOn(
+            Table table, Table earlier, boolean doubted, boolean newlyHeard, Snapshot snapshot, long markerXid)
             throws SQLException, InterruptedException {
         boolean needsCopy = earlier.wasAdopted() || doubted;
         if (needsCopy || !table.looksLike(earlier)) {

@@ -44,7 +44,18 @@ public record Checkpoint(
     /** Returns the checkpoint with which a history begins. */
     static Checkpoint first(Origin origin, long generation, long lsn, Map<String, Suspension> suspended) {
         return new Checkpoint(
-                origin, generation, lsn, 0, 0, Map.of(), suspended, Map.of(), Map.of(), Numbering.FIRST, Doubts.NONE, null);
+                origin,
+                generation,
+                lsn,
+                0,
+                0,
+                Map.of(),
+                suspended,
+                Map.of(),
+                Map.of(),
+                Numbering.FIRST,
+                Doubts.NONE,
+                null);
     }
 
     /** Returns the same with some tables left out until the next survey, which copies them. */
