@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -290,7 +291,7 @@ final class KafkaSecurityTest extends SecuredFixture {
     @ParameterizedTest
     @EnumSource(names = {"READ", "ADMIN"})
     void aToolThatDescribesADeclaredGroupSeesItsLiveMembers(Level level) throws Exception {
-        String name = "declared-" + level.ordinal();
+        String name = "declared-" + level.name().toLowerCase(Locale.ROOT);
         cluster.admin.groups().declare(name, "changes", Start.earliest()).join();
         String ofTeam =
                 cluster.token(name, List.of(new Right(Level.READ, "changes"))).secret();
