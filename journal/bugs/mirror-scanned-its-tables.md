@@ -10,4 +10,4 @@
 
 **Cost.** The tester measured 477 updates a second with that word, still a fifth of 0.7.0. The statements are built from the catalog and planned for each change. That is open.
 
-**Test.** Only the tester's script, which counts the scans.
+**Test.** `ExamplesTest.aMirrorFindsEachRowByItsKey`.

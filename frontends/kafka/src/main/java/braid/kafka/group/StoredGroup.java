@@ -219,12 +219,22 @@ public final class StoredGroup {
 
     /** Returns whether a guarded member would commit past records that are gone. A step of one passes none. */
     CompletableFuture<Boolean> wouldSkip(Call<?> call, String memberId, KafkaOffset next) {
-        return group.guarded(memberId)
-                .flatMap(member -> offsetIn(Commits.partitionOf(next))
-                        .or(() -> member.uncommittedStarts.in(Commits.partitionOf(next)))
-                        .filter(last -> next.offset() - last.offset() > 1)
-                        .map(last -> rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST)))
-                .orElseGet(() -> CompletableFuture.completedFuture(false));
+        Member member = group.guarded(memberId).orElse(null);
+        if (member == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Optional<KafkaOffset> stored = offsetIn(Commits.partitionOf(next));
+        KafkaOffset last = stored.or(() -> member.uncommittedStarts.in(Commits.partitionOf(next)))
+                .orElse(next);
+        if (next.offset() - last.offset() <= 1) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return (stored.isPresent()
+                        ? CompletableFuture.completedFuture(false)
+                        : UncommittedStarts.wasSentAll(call, last, next))
+                .thenCompose(sentAll -> sentAll
+                        ? CompletableFuture.completedFuture(false)
+                        : rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST));
     }
 
     private CompletableFuture<Boolean> rebalanceIfAnyIsGone(

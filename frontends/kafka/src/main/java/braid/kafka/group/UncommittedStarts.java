@@ -61,6 +61,14 @@ final class UncommittedStarts {
         return Optional.ofNullable(starts.get(partition));
     }
 
+    /** Finds out whether the client was sent all from a start to its first commit. The oldest record often expires before that commit. */
+    static CompletableFuture<Boolean> wasSentAll(Call<?> call, KafkaOffset start, KafkaOffset commit) {
+        return call.caller()
+                .topic(start.feed(), start.stream())
+                .thenCompose(feed -> call.delivered(feed, start.stream()))
+                .thenApply(sent -> sent.from() <= start.offset() && commit.offset() <= sent.to());
+    }
+
     private static CompletableFuture<KafkaOffset> find(Call<?> call, Feed feed, int partition, long joinMillis) {
         return call.delivered(feed, partition)
                 .thenCompose(sent -> call.caller()

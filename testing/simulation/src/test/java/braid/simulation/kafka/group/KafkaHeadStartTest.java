@@ -179,6 +179,14 @@ final class KafkaHeadStartTest extends Story {
     }
 
     @Test
+    void memberThatWasSentEveryRecordMayCommitThoughItsStartHasExpired() {
+        fetchAndLetItExpire(0);
+
+        assertThat(commit(10)).isEqualTo(Errors.NONE);
+        assertThat(earliest()).isEqualTo(10);
+    }
+
+    @Test
     void memberThatHasBegunAtTheEndIsNotStoppedByTheExpiryOfOlderRecords() {
         beginWithoutACommit(10);
 
@@ -197,6 +205,11 @@ final class KafkaHeadStartTest extends Story {
 
     /** A new group fetches once, and commits nothing until the first ten records have expired and two more have come. */
     private void beginWithoutACommit(long offset) {
+        fetchAndLetItExpire(offset);
+        assertThat(earliest()).isEqualTo(10);
+    }
+
+    private void fetchAndLetItExpire(long offset) {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
         kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         save(10, i -> "key");
@@ -211,7 +224,6 @@ final class KafkaHeadStartTest extends Story {
         call(fetch, 10, FetchResponseData.class);
         passWithHeartbeats();
         save(2, i -> "key");
-        assertThat(earliest()).isEqualTo(10);
     }
 
     private void passWithHeartbeats() {
