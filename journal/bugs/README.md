@@ -39,6 +39,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
+| [changes-after-a-define-were-left-out](changes-after-a-define-were-left-out.md) | Changes after a `define` were left out, and nothing said so |
 | [changing-rules-stopped-all-trims](changing-rules-stopped-all-trims.md) | A change of any table's rule every second stopped all trims |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
 | [checker-wanted-an-error-before-the-recovery](checker-wanted-an-error-before-the-recovery.md) | The checker wanted `CURSOR_UNSAFE` before the recovery |
@@ -144,6 +145,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [erasure-removed-a-sources-live-row](erasure-removed-a-sources-live-row.md) | Erasing an anonymised customer removed her live row from a source's table |
 | [erasure-starved-while-shards-moved](erasure-starved-while-shards-moved.md) | An erasure never ended while any shard moved every few seconds |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
+| [excluded-partitions-were-emptied](excluded-partitions-were-emptied.md) | Partitions that were excluded through a parent lost their rows |
 | [expired-kafka-go-group-hangs-in-its-commit](expired-kafka-go-group-hangs-in-its-commit.md) | A kafka-go group with an expired offset hangs in its commit after a rebalance (open) |
 | [expiry-alarm-returned-after-a-restart](expiry-alarm-returned-after-a-restart.md) | The alarm of a raised size limit returned after a restart |
 | [failed-kafka-write-landed-late](failed-kafka-write-landed-late.md) | A failed or dead Kafka producer's write landed over a newer value |
@@ -158,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
 | [final-error-was-answered-as-an-offset](final-error-was-answered-as-an-offset.md) | A final error in OffsetFetch was answered as offset 0, or as no offset |
 | [first-commit-passed-expired-records](first-commit-passed-expired-records.md) | A new kafka-go group's first commit passed expired records |
+| [first-commit-refused-after-a-whole-read](first-commit-refused-after-a-whole-read.md) | A new kafka-go group was stopped though it had read every record |
 | [first-joiner-took-a-group](first-joiner-took-a-group.md) | Any reader could take a group that had no owner |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
@@ -229,6 +232,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [intake-kept-trimmed-values](intake-kept-trimmed-values.md) | An intake's journal kept values that a size limit had trimmed |
 | [intake-missed-its-own-round](intake-missed-its-own-round.md) | After a handover was called off, an intake missed its own last round |
+| [interrupted-sweep-needed-a-repair](interrupted-sweep-needed-a-repair.md) | A source that was interrupted while it deleted leftovers needed a repair |
 | [java-producer-failed-too-many-batches](java-producer-failed-too-many-batches.md) | After a forced recovery, a busy Java producer failed more batches than the manual says |
 | [javascript-consumer-stalled-in-silence](javascript-consumer-stalled-in-silence.md) | Confluent's JavaScript consumer stood still in an expired partition, and was told nothing |
 | [javascript-rounds-high-offsets](javascript-rounds-high-offsets.md) | JavaScript clients round offsets above 2^53 |
@@ -344,6 +348,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
 | [new-group-waited-for-a-strange-shard](new-group-waited-for-a-strange-shard.md) | A new group that starts after a stamp needed every shard of its feed |
 | [new-member-skipped-a-new-topic](new-member-skipped-a-new-topic.md) | A Kafka group skipped a new topic's first records, if a new member was given it first |
+| [new-partition-ended-snapshots](new-partition-ended-snapshots.md) | Beside a suspended partition, a new one ended all snapshots of the table |
 | [new-process-was-forgotten](new-process-was-forgotten.md) | A node's new process counted before any peer had saved that it replaces the old one |
 | [new-replica-replayed-expired-values](new-replica-replayed-expired-values.md) | A new replica of a quiet shard got erased values back, and began their retention anew |
 | [new-table-had-a-lost-ones-changes](new-table-had-a-lost-ones-changes.md) | After a restore from folders of two moments, a new table served a lost one's changes |
@@ -628,6 +633,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [unformed-catalog-shifted-no-shard](unformed-catalog-shifted-no-shard.md) | A catalog without shards met a bug when the clocks went back |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unheard-grant-stranded-partitions](unheard-grant-stranded-partitions.md) | Partitions that a member never heard of stayed unread for five minutes |
+| [unlisted-partition-lost-changes](unlisted-partition-lost-changes.md) | A new partition was suspended, and lost changes, until the publication listed it |
 | [unnamed-rollback-skips-kafka-records](unnamed-rollback-skips-kafka-records.md) | After an unnamed rollback a Kafka consumer skips (open) |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
 | [unreleased-format-crashed](unreleased-format-crashed.md) | A folder of an unreleased build ended every node with `INTERNAL` |
