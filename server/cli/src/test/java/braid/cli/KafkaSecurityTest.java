@@ -301,12 +301,21 @@ final class KafkaSecurityTest extends SecuredFixture {
                     .get()
                     .get(name)
                     .members();
-            try (var team = consumer(ofTeam, Map.of("group.id", name))) {
+            try (var team = consumer(ofTeam, Map.of("group.id", name, "group.protocol", "classic"))) {
                 team.subscribe(List.of("changes"));
                 firstValue(team);
                 assertThat(members.call()).hasSize(1);
+
+                // This join waits for the first member, who no longer polls.
+                try (var second = consumer(ofTeam, Map.of("group.id", name, "group.protocol", "classic"))) {
+                    second.subscribe(List.of("changes"));
+                    for (int look = 0; look < 100 && members.call().size() < 2; look++) {
+                        second.poll(Duration.ofMillis(200));
+                    }
+                    assertThat(members.call()).hasSize(2);
+                    team.unsubscribe();
+                }
             }
-            assertThat(members.call()).isEmpty();
         }
     }
 
