@@ -170,7 +170,7 @@ public final class Shards {
         this.replicas = Replicas.open(
                 context.host(),
                 context.self(),
-                new PeerTransport(context.peers()),
+                new PeerTransport(context.peers(), context.catalog()),
                 this::create,
                 context.config().tuning().windowBytes());
         outgrown.forEach(replicas::markOutgrown);

@@ -26,6 +26,9 @@ public interface Environment {
     /** Returns whether there is room to send entries to a node. */
     boolean isWritable(int node);
 
+    /** Returns whether the cluster's version has {@link RaftMessage.Append#vouched}. */
+    boolean mayVouch();
+
     void writeState(HardState state);
 
     /** Writes entries, which replace all from the index of the first. */

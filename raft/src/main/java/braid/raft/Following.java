@@ -24,6 +24,7 @@ final class Following {
     private boolean believed;
     private boolean leaderInTouch;
     private long leaderCommit;
+    private long vouched;
     private long trustIndex;
     private long matched;
     private long reportedSaved;
@@ -92,6 +93,7 @@ final class Following {
         onHeard(node);
         leaderInTouch = append.inTouch();
         leaderCommit = append.commit();
+        vouched = Math.max(vouched, append.vouched());
         if (append.trustIndex() != 0) {
             trustIndex = append.trustIndex();
         }
@@ -139,7 +141,12 @@ final class Following {
         }
     }
 
-    /** Tells the leader what has become durable. */
+    /** Returns how much is committed here of what the leader has vouched for. The leader may not know that yet. */
+    long committedOfVouched() {
+        return Math.min(vouched, self.commit());
+    }
+
+    /** Tells the leader what has become durable, and commits what the leader will on hearing that. */
     void flush() {
         if (leader == Raft.NO_LEADER) {
             return;
@@ -153,6 +160,7 @@ final class Following {
             self.ceaseToBeCopied();
             ackDue = true;
         }
+        self.commitThrough(Math.min(vouched, saved()));
         if (ackDue || saved() > reportedSaved) {
             ackDue = false;
             reportedSaved = saved();

@@ -47,6 +47,7 @@ final class Leadership {
     private int ticksWithoutCommit;
     private long askedRound;
     private long confirmedRound;
+    private long confirmedCommit;
 
     /** Opens the term with an entry, which names the members if they are given. */
     Leadership(
@@ -129,6 +130,10 @@ final class Leadership {
         return confirmedRound;
     }
 
+    long confirmedCommit() {
+        return confirmedCommit;
+    }
+
     void wantVoters(List<Integer> voters, List<Integer> notYet) {
         withheld = notYet;
         wantedVoters = voters;
@@ -181,6 +186,7 @@ final class Leadership {
             follower.probe();
         } else if (body instanceof Confirmed confirmed && message.from() == follower.incarnation()) {
             follower.onConfirmed(confirmed.round());
+            self.commitThrough(confirmed.commit());
         } else if (body instanceof Canvass) {
             follower.probe();
         } else if (body instanceof Inquiry && follower.incarnation() != RaftMessage.ANYONE) {
@@ -242,7 +248,7 @@ final class Leadership {
         boolean inTouch = isInTouch();
         Progress spare = spare();
         for (Progress follower : followers) {
-            follower.flush(inTouch, follower.equals(spare));
+            follower.flush(inTouch, follower.equals(spare), vouchFor(follower));
         }
         if (transfer != null) {
             transfer.flush(withheld.isEmpty() ? wantedVoters : List.of());
@@ -296,8 +302,30 @@ final class Leadership {
         }
     }
 
+    /**
+     * Returns how much a follower with readers may commit without waiting to hear of it, or 0: what {@link #advanceCommit} would on
+     * that follower's ack alone. It saves those readers a hop. See journal/followers-serve.md.
+     */
+    private long vouchFor(Progress follower) {
+        return follower.wantsCommits()
+                        && follower.isTrusted()
+                        && isSettled()
+                        && self.members().hasMajority(voter -> voter == self.node || voter == follower.node)
+                        && self.environment.mayVouch()
+                ? self.log.savedIndex()
+                : 0;
+    }
+
+    /** A follower may have shown its readers what is not known here to be committed, so that one's answer is needed too. */
     private void advanceConfirmation() {
-        confirmedRound = Math.max(confirmedRound, reachedByMajority(this::confirmedBy));
+        long round = reachedByMajority(this::confirmedBy);
+        for (Progress follower : followers) {
+            round = follower.vouched() > self.commit() ? Math.min(round, follower.confirmed()) : round;
+        }
+        if (round > confirmedRound) {
+            confirmedRound = round;
+            confirmedCommit = self.commit();
+        }
         followers.forEach(follower -> follower.askToConfirm(askedRound));
     }
 

@@ -36,6 +36,10 @@ final class Progress {
 
     private boolean wantsCommits;
     private long sentCommit;
+
+    /** The most that any of its incarnations has been told that it may commit by itself. */
+    private long vouched;
+
     private boolean sentInTouch;
     private boolean sentLately;
     private boolean noticeDue;
@@ -66,6 +70,14 @@ final class Progress {
 
     boolean isTrusted() {
         return trusted;
+    }
+
+    boolean wantsCommits() {
+        return wantsCommits;
+    }
+
+    long vouched() {
+        return vouched;
     }
 
     /** Returns whether its acks count and can be expected. */
@@ -174,8 +186,13 @@ final class Progress {
         return isCaughtUp() && !wantsCommits && !probeDue;
     }
 
-    /** Sends what is due. Entries for a {@code spare} follower, which commits do not need, may wait for company. */
-    void flush(boolean inTouch, boolean spare) {
+    /**
+     * Sends what is due.
+     *
+     * @param spare whether commits do not need it, so that its entries may wait for company
+     * @param vouch as in {@link Append#vouched}
+     */
+    void flush(boolean inTouch, boolean spare, long vouch) {
         if (!self.reaches(node)) {
             return;
         }
@@ -183,11 +200,16 @@ final class Progress {
             probeAt(self.log.baseIndex());
         }
         while (mayStream()) {
-            send(self.log.after(sent, self.budgets.appendBytes()), inTouch, spare && inTouch == sentInTouch);
+            send(self.log.after(sent, self.budgets.appendBytes()), inTouch, vouch, spare && inTouch == sentInTouch);
         }
-        if (probeDue || inTouch != sentInTouch || (sentCommit < self.commit() && (wantsCommits || noticeDue))) {
-            send(List.of(), inTouch, false);
+        if (probeDue || inTouch != sentInTouch || vouch > Math.max(vouched, sentCommit) || lacksCommit()) {
+            send(List.of(), inTouch, vouch, false);
         }
+    }
+
+    /** Returns whether it should be told of the commit index. One whose disk is the slowest need not wait for that. */
+    private boolean lacksCommit() {
+        return sentCommit < self.commit() && (noticeDue || (wantsCommits && Math.min(vouched, saved) < self.commit()));
     }
 
     private boolean mayStream() {
@@ -197,8 +219,8 @@ final class Progress {
                 && self.environment.isWritable(node);
     }
 
-    private void send(List<Entry> entries, boolean inTouch, boolean atLeisure) {
-        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue);
+    private void send(List<Entry> entries, boolean inTouch, long vouch, boolean atLeisure) {
+        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue, vouch);
         if (atLeisure) {
             self.sendAtLeisure(node, incarnation, append);
         } else {
@@ -206,6 +228,7 @@ final class Progress {
         }
         sent += entries.size();
         sentCommit = self.commit();
+        vouched = Math.max(vouched, vouch);
         sentInTouch = inTouch;
         sentLately = true;
         probeDue = false;

@@ -311,6 +311,11 @@ public final class Raft {
         return leadership == null ? 0 : leadership.confirmedRound();
     }
 
+    /** Returns the commit index as of the last confirmed round. No replica had committed more when that was asked for. */
+    public long confirmedCommit() {
+        return leadership == null ? 0 : leadership.confirmedCommit();
+    }
+
     /** Records the state after a committed entry, unless a later checkpoint has been installed. */
     public void checkpoint(long index, Bytes state) {
         self.checkpoint(index, state);
@@ -487,7 +492,7 @@ public final class Raft {
         } else if (body instanceof Compared) {
             self.compared = true;
         } else if (body instanceof Confirm confirm && isTrusted() && self.compared) {
-            self.send(node, message.from(), new Confirmed(confirm.round()));
+            self.send(node, message.from(), new Confirmed(confirm.round(), following.committedOfVouched()));
         } else if (body instanceof Resign) {
             loseLeaderIf(node);
         } else if (body instanceof TakeOver takeOver && mayTakeOver()) {

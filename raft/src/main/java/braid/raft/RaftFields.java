@@ -40,6 +40,9 @@ final class RaftFields {
             out.writeSigned(append.trustIndex());
             out.writeByte(append.inTouch() ? 1 : 0);
             out.writeByte(append.wantsAck() ? 1 : 0);
+            if (append.vouched() != 0) {
+                out.writeSigned(append.vouched());
+            }
         }
 
         @Override
@@ -50,7 +53,8 @@ final class RaftFields {
                     in.readSigned(),
                     in.readSigned(),
                     in.readByte() != 0,
-                    in.readByte() != 0);
+                    in.readByte() != 0,
+                    in.hasRemaining() ? in.readSigned() : 0);
         }
     };
 

@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.wire.Since;
 import braid.wire.Fields;
 import braid.wire.Tag;
 import java.util.List;
@@ -78,10 +79,11 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      *
      * @param trustIndex how much of the log the receiving incarnation must save to be trusted, or 0 if not yet known
      * @param inTouch whether the leader hears from a trusted majority
+     * @param vouched how much of the log is committed as soon as the receiver has saved it, since the leader has; or 0
      */
     @Tag(5)
     public record Append(
-            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck)
+            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck, @Since(9) long vouched)
             implements Body {
         static final Fields<Append> FIELDS = RaftFields.APPEND;
     }
@@ -150,8 +152,9 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     @Tag(24)
     public record Confirm(long round) implements Body {}
 
+    /** Answers a {@link Confirm}, with how much the sender has committed of what the leader has vouched for. */
     @Tag(25)
-    public record Confirmed(long round) implements Body {}
+    public record Confirmed(long round, @Since(9) long commit) implements Body {}
 
     /**
      * Carries some of an {@link Install} that is too large for one message. A replica sees only the whole.

@@ -63,6 +63,10 @@ final class Contacts {
         return contact != null && contact.isDiskFull();
     }
 
+    int version() {
+        return transport.version();
+    }
+
     boolean isGone(int node) {
         return transport.isGone(node);
     }

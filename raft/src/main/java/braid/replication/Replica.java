@@ -66,7 +66,7 @@ public interface Replica {
      */
     CompletableFuture<Boolean> confirmLeadership();
 
-    /** Does the same, but waits only for the entries that are committed by now. No later one can have been acknowledged. */
+    /** Does the same, but waits only for the entries that some replica has committed. No later one can have been acknowledged or read. */
     CompletableFuture<Boolean> confirmCommitted();
 
     /** Saves the state as it was after an applied entry, so that the log up to there can go. Completes when durable. */

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Carries one replica's effects to the node's peers and journal. */
 final class ReplicaIo implements Environment {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaIo.class);
+    private static final int VOUCHING_VERSION = 9;
 
     /** What only the replica's host can do. */
     interface Owner {
@@ -103,6 +104,11 @@ final class ReplicaIo implements Environment {
     @Override
     public boolean isWritable(int other) {
         return node.contacts().isWritable(other);
+    }
+
+    @Override
+    public boolean mayVouch() {
+        return node.contacts().version() >= VOUCHING_VERSION;
     }
 
     @Override

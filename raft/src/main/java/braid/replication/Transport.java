@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.link.LinkProtocol;
 import braid.wire.Message;
 
 /** Carries messages to other nodes. It may lose, delay or repeat them. */
@@ -8,6 +9,11 @@ public interface Transport {
 
     /** Returns false while so much is queued for a node that entries should wait. */
     boolean isWritable(int node);
+
+    /** Returns the cluster's version, which says what messages may have. */
+    default int version() {
+        return LinkProtocol.VERSION;
+    }
 
     /** Returns whether other bytes of a node's are arriving, behind which its next message may be waiting. */
     default boolean isArriving(int node) {

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.link.LinkProtocol;
 import braid.host.Loop;
 import braid.raft.Budgets;
 import braid.raft.Members;
@@ -39,6 +40,8 @@ final class Cluster {
     long fetchMicros = 20_000;
     double fetchFailureChance;
     boolean writable = true;
+    boolean hasReaders;
+    int version = LinkProtocol.VERSION;
 
     private record Node(SimHost host, Replicas replicas, Map<Integer, Ledger> ledgers) {}
 
@@ -81,6 +84,9 @@ final class Cluster {
             Ledger before = ledgers.put(replica.shard(), ledger);
             if (before != null && !before.removed) {
                 throw new AssertionError("Two state machines of one shard");
+            }
+            if (hasReaders) {
+                host.loop().execute(() -> replica.wantPromptCommits(true));
             }
             return ledger;
         };
@@ -296,6 +302,11 @@ final class Cluster {
             @Override
             public boolean isWritable(int node) {
                 return writable;
+            }
+
+            @Override
+            public int version() {
+                return version;
             }
         };
     }

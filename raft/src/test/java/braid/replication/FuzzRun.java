@@ -39,6 +39,11 @@ final class FuzzRun {
     private long writes;
 
     FuzzRun(long seed) {
+        this(seed, false);
+    }
+
+    /** With readers at every replica, followers commit by themselves. */
+    FuzzRun(long seed, boolean hasReaders) {
         cluster = new Cluster(seed, NODES);
         random = cluster.world.random();
         losesDisks = random.nextInt(4) > 0;
@@ -46,6 +51,7 @@ final class FuzzRun {
         cluster.budgets = new Budgets(256 << random.nextInt(5), 64 << random.nextInt(6));
         cluster.checkpointEvery = 5 << random.nextInt(5);
         cluster.fetchFailureChance = 0.2;
+        cluster.hasReaders = hasReaders;
     }
 
     /** Returns a hash of all that happened. */

@@ -11,12 +11,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dfuzz.first=SEED -Dfuzz.runs=N} chooses other seeds. */
 class ReplicationFuzzTest {
-    @Test
-    void nothingCommittedIsLostAndEverythingHeals() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingCommittedIsLostAndEverythingHeals(boolean hasReaders) {
         long first = Long.getLong("fuzz.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("fuzz.runs", 200))
                 .parallel()
-                .mapToObj(ReplicationFuzzTest::failureOf)
+                .mapToObj(seed -> failureOf(seed, hasReaders))
                 .filter(Objects::nonNull)
                 .toList();
         if (!failures.isEmpty()) {
@@ -32,7 +33,7 @@ class ReplicationFuzzTest {
     @ParameterizedTest
     @ValueSource(longs = {769, 872, 1182})
     void aTornWriteBesideALostDiskLosesNothing(long seed) {
-        assertThat(failureOf(seed)).isNull();
+        assertThat(failureOf(seed, false)).isNull();
     }
 
     @Test
@@ -40,9 +41,9 @@ class ReplicationFuzzTest {
         assertThat(new FuzzRun(7).run()).isEqualTo(new FuzzRun(7).run()).isNotEqualTo(new FuzzRun(8).run());
     }
 
-    private static AssertionError failureOf(long seed) {
+    private static AssertionError failureOf(long seed, boolean hasReaders) {
         try {
-            new FuzzRun(seed).run();
+            new FuzzRun(seed, hasReaders).run();
             return null;
         } catch (AssertionError | RuntimeException failure) {
             return new AssertionError("-Dfuzz.first=" + seed + ": " + failure.getMessage(), failure);

@@ -39,6 +39,10 @@ class ModelTest {
         "ABSENT_NOT_AWAITED,    ONE_OUT,     3, 1, 0, 1, service does not return without the absent voter",
         "LEARNER_STANDS,        ALL_IN,      3, 2, 3, 1, service does not return with all nodes up",
         "ONLY_THE_TRUSTED_CONFIRM, ALL_IN,   3, 2, 2, 1, a read misses a committed entry",
+        "VOUCH_FOR_THE_SAVED,   ALL_IN,      3, 2, 2, 0, a leader lacks a committed entry",
+        "VOUCH_ONCE_SETTLED,    ALL_IN,      3, 4, 4, 0, a leader lacks a committed entry",
+        "VOUCH_FOR_A_MAJORITY,  ONE_OUT,     3, 2, 2, 1, a leader lacks a committed entry",
+        "VOUCH_ENDS_WITH_THE_TERM, ALL_IN,   3, 3, 3, 0, a leader lacks a committed entry",
         "ONE_LOST_DISK,         ONE_OUT,     3, 1, 0, 2, ''"
     })
     void eachRuleIsNeeded(Rule rule, Start start, int nodes, int terms, int entries, int restarts, String broken) {

@@ -45,6 +45,12 @@ final class Node implements Cloneable {
     /** How much a follower must save to be trusted, or 0 until its leader has heard of this incarnation. */
     int trustIndex;
 
+    /** How much a follower may commit as soon as it has saved it, or 0. */
+    int vouched;
+
+    /** The term in which it was told so. */
+    int vouchedInTerm;
+
     /** A leader's commit index. */
     int commit;
     /** For a leader, a byte for each node: the highest index beyond the commit that a trusted incarnation has saved. */
@@ -79,6 +85,11 @@ final class Node implements Cloneable {
                 forgetUnheard();
             }
         }
+    }
+
+    void setVouched(int index) {
+        vouched = index;
+        vouchedInTerm = index == 0 ? 0 : term;
     }
 
     void forgetUnheard() {
@@ -119,7 +130,8 @@ final class Node implements Cloneable {
                 (blank ? 2 : 0) + (doubtful ? 1 : 0),
                 heardBlank,
                 heardDoubtful);
-        return State.mix(State.mix(State.mix(State.mix(log.id, role), small), saved), newest == null ? 0 : newest.id);
+        long acks = saved ^ (State.pack(vouched, vouchedInTerm) << 48);
+        return State.mix(State.mix(State.mix(State.mix(log.id, role), small), acks), newest == null ? 0 : newest.id);
     }
 
     @Override

@@ -210,6 +210,26 @@ final class Protocol {
             leading.setSavedBy(saver, Math.max(leading.savedBy(saver), part.index));
             commit(state, leader);
         }
+        if (leader != UNKNOWN) {
+            vouch(state, leader);
+        }
+        commitAlone(state, saver, part);
+    }
+
+    /** A follower commits what its leader has vouched for, whatever has become of that leader and the members since. */
+    private void commitAlone(State state, int follower, Log saved) {
+        Node node = state.edit(follower);
+        if (node.vouchedInTerm != node.term && follows(Rule.VOUCH_ENDS_WITH_THE_TERM)) {
+            node.setVouched(0);
+        }
+        Log part = saved;
+        while (part.index > node.vouched) {
+            part = part.before;
+        }
+        noteCommit(state, part);
+        if (part.index == node.vouched) {
+            node.setVouched(0);
+        }
     }
 
     /** A stuck disk saves entries that came in an earlier term, and that its votes since then have left out of account. */
@@ -264,6 +284,25 @@ final class Protocol {
         int term = state.node(leader).term;
         state.append(state.appendedIn(term).plus(term, members));
         commit(state, leader);
+        vouch(state, leader);
+    }
+
+    /** Tells each follower at once how much it may commit by itself. */
+    private void vouch(State state, int leader) {
+        Node node = state.node(leader);
+        Log log = state.appendedIn(node.term);
+        int index = follows(Rule.VOUCH_FOR_THE_SAVED) ? (log.holds(node.log) ? node.log.index : 0) : log.index;
+        if (node.commit < Math.max(1, log.configIndex) && follows(Rule.VOUCH_ONCE_SETTLED)) {
+            return;
+        }
+        for (int other = 0; other < state.size(); other++) {
+            Node follower = state.node(other);
+            boolean suffices = isQuorum(only(leader) | only(other), log.config, Rule.BOTH_SAVE)
+                    || !follows(Rule.VOUCH_FOR_A_MAJORITY);
+            if (other != leader && follower.term == node.term && follower.trusted && suffices) {
+                state.edit(other).setVouched(index > node.commit ? index : 0);
+            }
+        }
     }
 
     /** Commits as soon as the acks have been sent, which is the earliest that a writer could be told. */
@@ -277,12 +316,7 @@ final class Protocol {
             }
             if (isQuorum(savers, log.config, Rule.BOTH_SAVE)) {
                 node.commit = part.index;
-                if (part.holds(state.committed)) {
-                    state.committed = part;
-                } else if (!state.committed.holds(part)) {
-                    state.broken = "a committed entry is replaced";
-                }
-                checkLeaders(state);
+                noteCommit(state, part);
             }
         }
         for (int other = 0; other < state.size(); other++) {
@@ -290,6 +324,15 @@ final class Protocol {
                 node.setSavedBy(other, 0); // So that states which differ only in spent acks are one.
             }
         }
+    }
+
+    private void noteCommit(State state, Log part) {
+        if (part.index > 0 && part.holds(state.committed)) {
+            state.committed = part;
+        } else if (!state.committed.holds(part)) {
+            state.broken = "a committed entry is replaced";
+        }
+        checkLeaders(state);
     }
 
     /** Returns whether some leader could have a read confirmed now, without an entry, though its log lacks a commit. */

@@ -34,6 +34,14 @@ enum Rule {
     ONLY_THE_TRUSTED_CONFIRM,
     /** No unanimous vote counts that has an empty disk's and that of one whose last write is torn or damaged. */
     NO_DOUBT_BESIDE_AN_EMPTY_DISK,
+    /** A leader lets a follower commit by itself only what it has saved. */
+    VOUCH_FOR_THE_SAVED,
+    /** And only once an entry of its own term is committed. */
+    VOUCH_ONCE_SETTLED,
+    /** And only if the two are a majority. */
+    VOUCH_FOR_A_MAJORITY,
+    /** The follower forgets that in a new term. */
+    VOUCH_ENDS_WITH_THE_TERM,
     /** The limit of the promise: only one disk at a time has lost data. */
     ONE_LOST_DISK
 }
