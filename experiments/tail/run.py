@@ -76,6 +76,20 @@ def pauses(pattern, since, until):
     return f"{len(own)}x{statistics.mean(own):.1f}<{max(own):.0f}" if own else "0"
 
 
+def pin(bench, nodes, each):
+    """Gives each node cores of its own as soon as it starts, and the benchmark the rest."""
+    cores, pids = sorted(os.sched_getaffinity(0)), [bench]
+    while len(pids) <= nodes and os.path.exists(f"/proc/{bench}/task"):
+        time.sleep(0.05)
+        pids = processes(bench)
+        for place, path, _ in threads(pids):
+            try:
+                own = cores[(place - 1) * each:place * each] if place else cores[nodes * each:] if len(pids) > nodes else cores
+                os.sched_setaffinity(int(path.split("/")[-1]), own)
+            except OSError:
+                pass
+
+
 def profile(pids, event, seconds):
     """Records the benchmark and its busiest nodes with async-profiler, and returns each one's stacks."""
     def tell(command):
@@ -132,7 +146,7 @@ def describe_garbage(stacks):
 
 
 def run(label, *words):
-    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1", "hog": "", "of": r"node-\d,node-\d,live"}
+    options = {"w": "tidewell-3-nodes", "t": "16+8", "all": "", "modes": "", "slice": "1", "hog": "", "pin": "", "of": r"node-\d,node-\d,live"}
     braid, rest, java, show = "./braid", [], [], set()
     for word in words:
         key, _, value = word.partition("=")
@@ -148,7 +162,7 @@ def run(label, *words):
             java.append(word[2:])
         elif re.match(r"(cluster|tuning)\.", word):
             rest.append("--node-set=" + word)
-        elif word in ("seconds", "stages", "threads", "prof", "phases"):
+        elif word in ("seconds", "stages", "threads", "prof", "phases", "rates"):
             show.add(word)
         else:
             rest.append(word)
@@ -164,6 +178,8 @@ def run(label, *words):
     bench = subprocess.Popen([braid, "bench", f"workloads/{options['w']}.json", "--set", f"warmup_s={warm}", "--set", f"measure_s={measure}",
                               "--dir", f"{TMP}/c", "--report", f"{TMP}/r.json", "--node-java=" + log % "node%p", *rest],
                              env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    if options["pin"]:
+        pin(bench.pid, *map(int, options["pin"].split("x")))
     zero, output = float("inf"), []
     for line in bench.stdout:
         output.append(line)
@@ -211,6 +227,8 @@ def run(label, *words):
           f"seg {(used[-1][2] - used[0][2]) / measure / 1000:.0f}k cpu {cores['servers']:.2f}+{cores['clients']:.1f} st {(used[-1][1] - used[0][1]) / measure:.1f}",
           f"tick {report['server_counters'].get('tick_micros', {}).get('at_end', 0) / report['nodes'] / 1000:.1f} cold {team.get('warmup_wait_ms', {}).get('p99', 0):.0f}",
           "gc", pauses(f"{TMP}/node*.log", zero, zero + measure), pauses(f"{TMP}/client.log", zero, zero + measure))
+    if "rates" in show:
+        print(" thousands a second", *(int(re.sub(",", "", found[1])) // 1000 for line in output if (found := re.search(r"([\d,]+) writes/s", line))))
     if "phases" in show:
         print("", phases(f"{TMP}/gc*.txt"), *re.findall(r"\d+M->\d+M\(\d+M|Survivor regions: \S+", read(glob.glob(f"{TMP}/gc*.txt")[0]))[-2:])
     if "seconds" in show:

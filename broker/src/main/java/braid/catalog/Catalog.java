@@ -184,6 +184,11 @@ public interface Catalog {
     /** Returns the nodes that hold a shard, the preferred leader first and slow nodes last; empty if unknown. Also for {@link #SHARD}. */
     List<Integer> replicasOf(int shard);
 
+    /** Returns the same as it is without {@link Loan}s. Those come and go with the load, and should not move every role. */
+    List<Integer> placeOf(int shard);
+
+    List<Loan> loans();
+
     @Nullable
     String addressOf(int node);
 

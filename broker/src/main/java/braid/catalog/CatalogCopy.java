@@ -90,6 +90,7 @@ public final class CatalogCopy implements Catalog {
     private Tables tables = Tables.NONE;
     private Map<Integer, KafkaFormat> kafkaFormats = Map.of();
     private Set<Integer> slow = Set.of();
+    private final Map<Integer, Loan> loans = new TreeMap<>();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
     private volatile ShardMap shardMap = ShardMap.NONE;
@@ -255,7 +256,24 @@ public final class CatalogCopy implements Catalog {
     @Override
     public List<Integer> replicasOf(int shard) {
         Holding holding = holdings.get(shard);
+        return holding == null ? List.of() : slowLast(leaderFirst(holding));
+    }
+
+    /** Returns the nodes that hold a shard, and first the one that should lead it unless it is slow. */
+    public List<Integer> leaderFirst(Holding holding) {
+        Loan loan = loans.isEmpty() ? null : loans.get(holding.shard());
+        return loan != null && loan.standsIn(holding) ? loan.reorder(holding) : holding.nodes();
+    }
+
+    @Override
+    public List<Integer> placeOf(int shard) {
+        Holding holding = holdings.get(shard);
         return holding == null ? List.of() : slowLast(holding.nodes());
+    }
+
+    @Override
+    public List<Loan> loans() {
+        return List.copyOf(loans.values());
     }
 
     @Override
@@ -656,6 +674,7 @@ public final class CatalogCopy implements Catalog {
         rules = null;
         droppedTables = null;
         slow = Set.of();
+        loans.clear();
         recoveries = List.of();
 
         shardMapIsStale = true;
@@ -707,6 +726,9 @@ public final class CatalogCopy implements Catalog {
             droppedTables = null;
         } else if (key.startsWith(Schema.SLOW.prefix())) {
             slow = all(Schema.SLOW, "").stream().map(Schema.Slow::node).collect(Collectors.toSet());
+        } else if (key.startsWith(Loan.KIND.prefix())) {
+            loans.compute(
+                    Integer.parseInt(key.substring(Loan.KIND.prefix().length())), (shard, old) -> get(Loan.KIND, shard));
         } else if (key.startsWith(Schema.RECOVERY.prefix())) {
             recoveries = all(Schema.RECOVERY, "").stream()
                     .sorted(Comparator.comparingInt(Forced::number))

@@ -2,6 +2,7 @@ package braid.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Loan;
 import braid.catalog.Schema;
 import braid.link.Link;
 import braid.model.BraidException;
@@ -25,6 +26,7 @@ public final class IncomingSubscriptions {
 
     private int lastId;
     private List<Schema.Slow> slow = List.of();
+    private List<Loan> loans = List.of();
 
     public IncomingSubscriptions(NodeContext context) {
         this.context = context;
@@ -65,8 +67,9 @@ public final class IncomingSubscriptions {
 
     private void onCatalogChanged() {
         List<Schema.Slow> now = context.catalog().all(Schema.SLOW, "");
-        if (!now.equals(slow)) {
+        if (!now.equals(slow) || !loans.equals(context.catalog().loans())) {
             slow = now;
+            loans = context.catalog().loans();
             List.copyOf(byId.values()).forEach(IncomingSubscription::chooseAgain);
         }
     }

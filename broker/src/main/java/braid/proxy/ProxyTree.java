@@ -44,7 +44,7 @@ final class ProxyTree {
         catalog.members()
                 .forEach(member -> zones.put(member.node(), member.card().zone()));
         List<Integer> shards = catalog.shardMap().now().shards();
-        add(cut(shards, shards.stream().map(catalog::replicasOf).toList(), fanOut));
+        add(cut(shards, shards.stream().map(catalog::placeOf).toList(), fanOut));
         while (levels.get(top()).size() > 1) {
             add(join(levels.get(top()), fanOut));
         }

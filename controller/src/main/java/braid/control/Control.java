@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.placement.LeaderLoans;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.founding.CatalogDiscovery;
@@ -101,6 +102,7 @@ public final class Control {
         new RivalCatalogCheck(context.loop(), context.self(), catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
+        new LeaderLoans(context, shards, catalog, surveyor::fullPercent).start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start(disposer);
         new Restores(context, shards, catalog, editor, surveyor).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);

@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import braid.catalog.Loan;
 import braid.catalog.Catalog;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
@@ -17,7 +18,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes say to each other about the catalog. Tags 160 to 179, 442 and 1640. */
+/** What nodes say to each other about the catalog. Tags 160 to 179, 442, 1640 and 2550 to 2552. */
 public final class ControlProtocol implements Vocabulary.Protocol {
     /** A request for the catalog's leader. */
     public interface ToCatalog<R extends Message> extends ToShard<R> {
@@ -175,4 +176,18 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     /** Says that a node is slow, or with no evidence that it no longer is. */
     @Tag(179)
     public record MarkSlow(int node, String evidence) implements ToCatalog<Done> {}
+
+    /** Asks a node with which the sender shares a shard whether it has room to lead. */
+    @Since(9)
+    @Tag(2550)
+    public record ReadFullness() implements Request<Fullness> {}
+
+    /** Has a node's {@link NodeUsage#fullPercent}. */
+    @Since(9)
+    @Tag(2551)
+    public record Fullness(int percent) implements Message {}
+
+    @Since(9)
+    @Tag(2552)
+    public record Lend(List<Loan> loans) implements ToCatalog<Done> {}
 }

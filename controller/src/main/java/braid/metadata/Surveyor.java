@@ -65,6 +65,11 @@ public final class Surveyor {
                                         .toList())));
     }
 
+    /** Returns how full this node's machine or loop has lately been. */
+    public int fullPercent() {
+        return usage.read().fullPercent();
+    }
+
     public CompletableFuture<Census> surveyAll() {
         return survey(catalog.members().stream().map(Member::node).toList());
     }

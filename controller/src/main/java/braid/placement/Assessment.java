@@ -350,9 +350,8 @@ public final class Assessment {
         } else if (zonesOf(holding.replicas().stream().map(catalog::member).filter(Objects::nonNull)) < zones) {
             return "twice in one zone, waiting for its turn to be copied to another.";
         }
-        int preferred = census.isOnProbation(holding.replicas().get(0))
-                ? catalog.slowLast(holding.replicas()).get(0)
-                : holding.replicas().get(0);
+        List<Integer> order = catalog.leaderFirst(holding);
+        int preferred = (census.isOnProbation(order.get(0)) ? catalog.slowLast(order) : order).get(0);
         return leader.leader() == preferred ? null : "not led by the preferred node yet.";
     }
 

@@ -150,7 +150,7 @@ public final class LeaderHandover {
     }
 
     private int preferredFor(Holding holding) {
-        return catalog.slowLast(holding.wanted()).get(0);
+        return catalog.slowLast(holding.isMoving() ? holding.target() : catalog.leaderFirst(holding)).get(0);
     }
 
     private boolean isFit(ReplicaStatus leader, int node) {

@@ -51,16 +51,13 @@ public final class WriteSampler {
     }
 
     public void onWritten(List<Piece> pieces) {
-        if (!isOn) {
-            return;
-        }
         endPeriodIfDue();
         for (Piece piece : pieces) {
             long ofPiece = piece.rawBytes() + (long) CHANGE_WEIGHT * piece.changes();
             weight += ofPiece;
             if (ofPiece <= untilSample) {
                 untilSample -= ofPiece;
-            } else {
+            } else if (isOn) {
                 sample(piece);
             }
         }
