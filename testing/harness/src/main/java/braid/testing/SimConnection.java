@@ -22,10 +22,23 @@ final class SimConnection implements Connection {
     /** Whatever is sent in one instant arrives in one, unless the uplink is slow. */
     private record Packet(long sentAt, long dueAt, int slowBytes, List<Runnable> arrivals) {}
 
+    /** The most that a charged process reads from one socket in a turn. */
+    private static final int READ_BYTES = 64 << 10;
+
+    private record Unwritten(long extraMicros, int bytes, Runnable arrival) {}
+
     private final SimNetwork network;
     private final World world;
     private final SimProcess process;
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
+    // Only a charged process has anything wait for its turn.
+    private final List<Unwritten> outbox = new ArrayList<>();
+    private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+    private int arrivalsToRead = -1;
+    private long readUpToBytes;
+
+    private boolean dialled;
+    private boolean connecting;
     private @Nullable SimConnection other;
     private @Nullable Listener listener;
     private boolean sending = true;
@@ -47,14 +60,17 @@ final class SimConnection implements Connection {
         other = far;
         far.other = this;
         listener = dialler;
+        dialled = true;
         network.track(this);
         network.track(far);
+        process.host.dials++;
+        process.charge(Prices::dial);
         if (target.acceptor(address) != null) {
-            enqueue(
-                    0,
-                    0,
-                    () -> far.listener =
-                            requireNonNull(target.acceptor(address)).apply(far));
+            connecting = true;
+            enqueue(0, 0, 0, () -> {
+                target.charge(Prices::dial);
+                far.listener = requireNonNull(target.acceptor(address)).apply(far);
+            });
         } else if (target.host.isPowered()) {
             far.hangUp("connection refused");
         }
@@ -94,6 +110,11 @@ final class SimConnection implements Connection {
     @Override
     public void close() {
         listener = null;
+        if (connecting && process.host.isCharged() && network.isCut(process.host, other().process.host)) {
+            // The other side never hears of this. Otherwise the end of a cut would bring it all attempts at once, to pay for.
+            blackHole();
+            network.forget(other());
+        }
         hangUp("closed by the other side");
     }
 
@@ -102,6 +123,7 @@ final class SimConnection implements Connection {
     }
 
     void reset() {
+        outbox.clear();
         while (!inFlight.isEmpty() && world.random().nextBoolean()) {
             inFlight.removeLast();
             process.packetsOnTheirWay--;
@@ -126,6 +148,32 @@ final class SimConnection implements Connection {
         }
     }
 
+    /** Lets go what has waited for the end of a turn. */
+    void write(long afterMicros) {
+        outbox.forEach(each -> enqueue(afterMicros, each.extraMicros, each.bytes, each.arrival));
+        outbox.clear();
+    }
+
+    /** Takes in the next thing that had arrived when this read began, and returns whether the read goes on. */
+    boolean readNext() {
+        if (arrivalsToRead < 0) {
+            arrivalsToRead = inbox.size();
+            readUpToBytes = other().deliveredBytes + READ_BYTES;
+            if (listener != null) {
+                process.charge(Prices::socketCall);
+            }
+        }
+        process.runGuarded(inbox.remove());
+        return --arrivalsToRead > 0 && other().deliveredBytes < readUpToBytes;
+    }
+
+    void endRead() {
+        arrivalsToRead = -1;
+        if (!inbox.isEmpty()) {
+            requireNonNull(process.core()).onReadable(this);
+        }
+    }
+
     private void encode(Envelope envelope) {
         if (!sending || !process.isAlive()) {
             return;
@@ -143,16 +191,43 @@ final class SimConnection implements Connection {
         world.record(frame.checksum());
         unreadBytes += frame.length();
         writable &= unreadBytes < network.bufferBytes();
-        enqueue(
-                network.hindranceMicros(process.host, other().process.host, this, frame.length()),
-                frame.length(),
-                () -> {
-                    onRead(frame.length());
-                    Listener receiver = other().listener;
-                    if (receiver != null) {
-                        receiver.onMessage(Vocabulary.read(frame.reader()));
-                    }
-                });
+        process.host.messagesSent++;
+        process.host.bytesSent += frame.length();
+        long extraMicros = network.hindranceMicros(process.host, other().process.host, this, frame.length());
+        Runnable arrival = () -> {
+            onRead(frame.length());
+            other().hear(frame);
+        };
+        SimCore core = process.core();
+        if (core == null) {
+            enqueue(0, extraMicros, frame.length(), arrival);
+            return;
+        }
+        core.charge(prices -> prices.sending(envelope.message(), frame.length()));
+        if (outbox.isEmpty()) {
+            core.writeLater(this, dialled);
+        }
+        outbox.add(new Unwritten(extraMicros, frame.length(), arrival));
+    }
+
+    private void hear(Bytes frame) {
+        if (listener != null) {
+            Envelope envelope = Vocabulary.read(frame.reader());
+            process.charge(prices -> prices.reading(envelope.message(), frame.length()));
+            listener.onMessage(envelope);
+        }
+    }
+
+    private void receive(List<Runnable> arrivals) {
+        SimCore core = process.core();
+        if (core == null) {
+            arrivals.forEach(process::run);
+        } else if (process.isAlive()) {
+            if (inbox.isEmpty() && arrivalsToRead < 0) {
+                core.onReadable(this);
+            }
+            inbox.addAll(arrivals);
+        }
     }
 
     /** Through a slow uplink a message arrives bit by bit, as on a real socket. */
@@ -184,7 +259,8 @@ final class SimConnection implements Connection {
     private void hangUp(String reason) {
         if (sending) {
             sending = false;
-            enqueue(0, 0, () -> other().onHungUp(reason));
+            write(0);
+            enqueue(0, 0, 0, () -> other().onHungUp(reason));
             retireIfDone();
         }
     }
@@ -198,14 +274,14 @@ final class SimConnection implements Connection {
     }
 
     /** Has something happen in the other process, after all that was sent before. */
-    private void enqueue(long extraMicros, int bytes, Runnable arrival) {
+    private void enqueue(long afterMicros, long extraMicros, int bytes, Runnable arrival) {
         if (swallowing) {
             return;
         }
-        long now = world.nowMicros();
-        if (inFlight.isEmpty() || inFlight.getLast().sentAt != now || extraMicros > 0) {
+        long at = world.nowMicros() + afterMicros;
+        if (inFlight.isEmpty() || inFlight.getLast().sentAt != at || extraMicros > 0) {
             long latency = network.latencyMicros(process.host, other().process.host);
-            inFlight.add(new Packet(now, now + latency + extraMicros, extraMicros > 0 ? bytes : 0, new ArrayList<>(2)));
+            inFlight.add(new Packet(at, at + latency + extraMicros, extraMicros > 0 ? bytes : 0, new ArrayList<>(2)));
             process.packetsOnTheirWay++;
         }
         inFlight.getLast().arrivals.add(arrival);
@@ -219,7 +295,8 @@ final class SimConnection implements Connection {
             return;
         }
         process.packetsOnTheirWay--;
-        inFlight.remove().arrivals.forEach(receiver::run);
+        connecting = false;
+        other().receive(inFlight.remove().arrivals);
         transmit();
         retireIfDone();
     }

@@ -8,6 +8,8 @@ import braid.host.Worker;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated machine that runs one process at a time. After {@link #crash()} or {@link #kill()} nothing that the old
@@ -16,7 +18,13 @@ import java.util.function.Consumer;
 public final class SimHost implements Host {
     private static final long START_MICROS = World.START.toEpochMilli() * 1000;
 
+    /** What a machine has sent in all its lives. */
+    public record Sent(long messages, long bytes, long dials) {}
+
     final World world;
+    long messagesSent;
+    long bytesSent;
+    long dials;
     private final String name;
     private final SplittableRandom random;
     private final SimDisk disk;
@@ -28,6 +36,8 @@ public final class SimHost implements Host {
     private Consumer<Throwable> onFailure;
     private Consumer<Throwable> onInternalError;
     private long internalErrors;
+    private @Nullable Prices prices;
+    private double priceFactor;
 
     SimHost(World world, String name, SplittableRandom random) {
         this.world = world;
@@ -61,6 +71,28 @@ public final class SimHost implements Host {
     @Override
     public double partInUse() {
         return partInUse;
+    }
+
+    /** From now on the machine has one core, on which work takes so many times its price. Until the first call it takes no time. */
+    public void charge(Prices newPrices, double factor) {
+        prices = newPrices;
+        priceFactor = factor;
+    }
+
+    @Override
+    public int cores() {
+        return isCharged() ? 1 : Host.super.cores();
+    }
+
+    @Override
+    public CpuTime cpuTime() {
+        SimCore core = process.core();
+        long micros = core == null ? 0 : core.usedMicros();
+        return new CpuTime(micros, micros);
+    }
+
+    public Sent sent() {
+        return new Sent(messagesSent, bytesSent, dials);
     }
 
     @Override
@@ -98,7 +130,7 @@ public final class SimHost implements Host {
 
     /** Returns whether this machine has been paused for longer than this, and nothing that another has sent is still on its way. */
     public boolean holdsAllSentBy(SimHost sender, long pausedMicros) {
-        return process.pausedForMicros() > pausedMicros && sender.process.packetsOnTheirWay == 0;
+        return process.pausedForMicros() > pausedMicros && !sender.process.hasAnythingOnItsWay();
     }
 
     /** Cuts the power: unsynced writes are dropped or torn, and connections fall silent until the restart. */
@@ -161,6 +193,14 @@ public final class SimHost implements Host {
     @Override
     public String toString() {
         return name;
+    }
+
+    boolean isCharged() {
+        return prices != null;
+    }
+
+    double priceOf(ToDoubleFunction<Prices> price) {
+        return prices == null ? 0 : priceFactor * price.applyAsDouble(prices);
     }
 
     boolean isPowered() {

@@ -6,6 +6,7 @@ import braid.wire.ByteWriter;
 import braid.wire.Envelope;
 import braid.wire.Message;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -35,6 +36,7 @@ public final class SimNetwork {
     private final Set<SimConnection> ends = new LinkedHashSet<>();
     private final Set<Route> cuts = new HashSet<>();
     private final Set<String> isolated = new HashSet<>();
+    private final Set<String> splitOff = new HashSet<>();
     private final Map<String, Long> delays = new HashMap<>();
     private final Map<String, SlowUplink> uplinks = new HashMap<>();
     private @Nullable Interceptor interceptor;
@@ -84,10 +86,16 @@ public final class SimNetwork {
         isolated.add(host);
     }
 
+    /** Cuts some machines off from all others, but not from each other. */
+    public void splitOff(Collection<String> hosts) {
+        splitOff.addAll(hosts);
+    }
+
     /** Ends the cuts, the delay and the hindrance of one machine. */
     public void heal(String host) {
         cuts.removeIf(route -> route.from.equals(host) || route.to.equals(host));
         isolated.remove(host);
+        splitOff.remove(host);
         delays.remove(host);
         uplinks.remove(host);
         List.copyOf(ends).forEach(SimConnection::transmit);
@@ -97,6 +105,7 @@ public final class SimNetwork {
     public void heal() {
         cuts.clear();
         isolated.clear();
+        splitOff.clear();
         delays.clear();
         uplinks.clear();
         List.copyOf(ends).forEach(SimConnection::transmit);
@@ -188,11 +197,12 @@ public final class SimNetwork {
     }
 
     boolean isCut(SimHost from, SimHost to) {
-        if (from == to || (cuts.isEmpty() && isolated.isEmpty())) {
+        if (from == to || (cuts.isEmpty() && isolated.isEmpty() && splitOff.isEmpty())) {
             return false;
         }
         return isolated.contains(from.name())
                 || isolated.contains(to.name())
+                || splitOff.contains(from.name()) != splitOff.contains(to.name())
                 || cuts.contains(new Route(from.name(), to.name()));
     }
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class SimProcess implements Loop, Network {
     private final Map<String, SimWorker> workers = new HashMap<>();
     private final Map<String, Function<Connection, Connection.Listener>> acceptors = new HashMap<>();
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+    private @Nullable SimCore core;
     private boolean alive = true;
     private boolean paused;
     private long pausedAt;
@@ -89,6 +91,33 @@ final class SimProcess implements Loop, Network {
         world.network().bind(address, host);
     }
 
+    @Override
+    public void hurry() {
+        if (core != null) {
+            core.writeAwaited();
+        }
+    }
+
+    /** Returns null while work is free, and so is done at once. */
+    @Nullable
+    SimCore core() {
+        if (core == null && host.isCharged()) {
+            core = new SimCore(this);
+        }
+        return core;
+    }
+
+    void charge(ToDoubleFunction<Prices> price) {
+        SimCore charged = core();
+        if (charged != null) {
+            charged.charge(price);
+        }
+    }
+
+    boolean hasAnythingOnItsWay() {
+        return packetsOnTheirWay > 0 || (alive && core != null && core.hasUnwritten());
+    }
+
     @Nullable
     Function<Connection, Connection.Listener> acceptor(String address) {
         return alive ? acceptors.get(address) : null;
@@ -130,8 +159,18 @@ final class SimProcess implements Loop, Network {
         world.schedule(0, this::catchUp);
     }
 
-    /** Runs a task at once, unless the process is dead, paused, or still behind after a pause. */
+    /** Runs a task as soon as the process can. */
     void run(Runnable task) {
+        SimCore charged = core();
+        if (charged == null) {
+            runUnlessPaused(task);
+        } else if (alive) {
+            charged.add(task);
+        }
+    }
+
+    /** Runs a task at once, unless the process is dead, paused, or still behind after a pause. */
+    void runUnlessPaused(Runnable task) {
         if (paused || !overdue.isEmpty()) {
             overdue.add(task);
         } else if (alive) {
@@ -145,7 +184,7 @@ final class SimProcess implements Loop, Network {
         }
     }
 
-    private void runGuarded(Runnable task) {
+    void runGuarded(Runnable task) {
         try {
             task.run();
         } catch (SimDisk.PowerCut cut) {

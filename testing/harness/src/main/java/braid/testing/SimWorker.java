@@ -69,6 +69,7 @@ final class SimWorker implements ComputePool {
             process.schedule(STALL_CHECK_MICROS, this::begin);
             return;
         }
+        process.charge(Prices::job);
         long busyBefore = disk.busyMicros();
         Runnable report = jobs.element().perform();
         long micros = disk.busyMicros() - busyBefore;
