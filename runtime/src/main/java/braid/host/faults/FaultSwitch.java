@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's network, which can be told to {@link Cut} itself off or to be slow. Nothing crosses a cut, not even the news that a
  * connection has closed. A connection that has lost anything stays silent in that direction, and is reset when the cut ends.
+ * A handshake needs both directions, so the node neither makes nor hears of a new connection across any cut.
  */
 public final class FaultSwitch implements Network {
     private final Loop loop;
@@ -109,7 +110,9 @@ public final class FaultSwitch implements Network {
     public Connection connect(String address, Connection.Listener listener) {
         Wire wire = new Wire(address);
         wire.listener = listener;
-        wire.attach(network.connect(address, wire));
+        if (wire.shakeHands()) {
+            wire.attach(network.connect(address, wire));
+        }
         return wire;
     }
 
@@ -123,7 +126,11 @@ public final class FaultSwitch implements Network {
         network.listen(address, connection -> {
             Wire wire = new Wire(null);
             wire.attach(connection);
-            wire.listener = acceptor.apply(wire);
+            if (cuts.isEmpty()) {
+                wire.listener = acceptor.apply(wire);
+            } else {
+                wire.acceptor = acceptor;
+            }
             return wire;
         });
     }
@@ -170,8 +177,15 @@ public final class FaultSwitch implements Network {
         /** What was sent during a cut to a caller who had not yet said who it is. */
         private final List<Envelope> held = new ArrayList<>();
 
+        /** Takes a connection that has come during a cut, once its first message shows that it does not cross that. */
+        private @Nullable Function<Connection, Listener> acceptor;
+
+        /** Null if this node has dialled across a cut. */
         private @Nullable Connection connection;
+
+        /** Null while the node has not heard of the connection. */
         private @Nullable Listener listener;
+
         private @Nullable Hello caller;
         private final Set<Direction> lost = EnumSet.noneOf(Direction.class);
         private boolean isClosed;
@@ -195,7 +209,7 @@ public final class FaultSwitch implements Network {
 
         @Override
         public boolean isWritable() {
-            return requireNonNull(connection).isWritable();
+            return connection == null || connection.isWritable();
         }
 
         @Override
@@ -205,12 +219,14 @@ public final class FaultSwitch implements Network {
 
         @Override
         public long bytesSent() {
-            return requireNonNull(connection).bytesSent();
+            return connection == null ? 0 : connection.bytesSent();
         }
 
         @Override
         public void ignoreInput() {
-            requireNonNull(connection).ignoreInput();
+            if (connection != null) {
+                connection.ignoreInput();
+            }
         }
 
         @Override
@@ -228,6 +244,10 @@ public final class FaultSwitch implements Network {
                 held.forEach(this::send);
                 held.clear();
             }
+            if (acceptor != null) {
+                listener = shakeHands() ? acceptor.apply(this) : null;
+                acceptor = null;
+            }
             if (passes(Direction.IN)
                     && !isClosed
                     && !obey(envelope.message(), () -> send(new Envelope(-envelope.call(), new Done())))) {
@@ -237,16 +257,25 @@ public final class FaultSwitch implements Network {
 
         @Override
         public void onWritable() {
-            if (!isClosed) {
-                requireNonNull(listener).onWritable();
+            if (!isClosed && listener != null) {
+                listener.onWritable();
             }
         }
 
         @Override
         public void onClosed(String reason) {
-            if (passes(Direction.IN)) {
-                requireNonNull(listener).onClosed(reason);
+            if (listener != null && passes(Direction.IN)) {
+                listener.onClosed(reason);
             }
+        }
+
+        /** Returns whether the connection can be made now. If not, nothing ever crosses it. */
+        boolean shakeHands() {
+            if (passes(Direction.IN) && passes(Direction.OUT)) {
+                return true;
+            }
+            lost.addAll(List.of(Direction.IN, Direction.OUT));
+            return false;
         }
 
         /** Returns whether something may cross now. If not, nothing ever will again. */
@@ -273,9 +302,11 @@ public final class FaultSwitch implements Network {
         }
 
         private void reset() {
-            requireNonNull(connection).close();
-            if (!isClosed) {
-                requireNonNull(listener).onClosed("reset after a cut");
+            if (connection != null) {
+                connection.close();
+            }
+            if (!isClosed && listener != null) {
+                listener.onClosed("reset after a cut");
             }
         }
     }

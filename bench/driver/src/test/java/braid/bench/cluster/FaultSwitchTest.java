@@ -65,6 +65,34 @@ class FaultSwitchTest {
         assertThat(reaches(client, 1)).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void noConnectionIsMadeAcrossACut(Direction direction) {
+        world.await(
+                client.dial(address(0)).call(new Cut(List.of(0), List.of(address(0)), false, CUT_MICROS, direction)));
+        int before = nodes.get(0).count();
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertThat(reaches(nodes.get(0), 1)).isFalse();
+            assertThat(reaches(nodes.get(2), 0)).isFalse();
+        }
+
+        assertThat(nodes.get(1).count()).isZero();
+        assertThat(nodes.get(0).count()).isEqualTo(before);
+    }
+
+    @Test
+    void attemptsThatOutlastACutAreReset() {
+        cut(List.of(0), false);
+        world.runFor(CUT_MICROS - 100_000);
+        List<Link> attempts = List.of(nodes.get(0).dial(address(1)), nodes.get(2).dial(address(0)));
+
+        world.runFor(50_000);
+        assertThat(attempts).allMatch(Link::isOpen);
+        world.runFor(100_000);
+        assertThat(attempts).noneMatch(Link::isOpen);
+    }
+
     @Test
     void anOpenLinkFallsSilentRatherThanBeingReset() {
         Link link = nodes.get(2).dial(address(0));
