@@ -107,6 +107,7 @@ final class Clients {
         String key = "key" + (int) (KEYS * Math.pow(world.random().nextDouble(), 3));
         Write write = cluster.history.send(host.name(), table, key, cluster.pick(fillers));
         pending.put(write, new Pending(world.nowMicros(), present.get()));
+        present.get().made++;
         present.get().unfinished++;
         Futures.whenDone(
                 host.loop(),

@@ -65,6 +65,7 @@ final class Meter {
                 .sorted(Comparator.comparingLong(id -> -busy[id]))
                 .toList();
         second.medianBusyPercent = busy[byLoad.get(busy.length / 2)];
+        second.mostBusyPercent = busy[byLoad.get(0)];
         second.fullNodes = Arrays.stream(busy).filter(percent -> percent > 90).count();
         second.busiest = byLoad.stream()
                 .limit(3)

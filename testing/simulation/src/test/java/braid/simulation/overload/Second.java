@@ -15,6 +15,7 @@ final class Second {
             """;
 
     final int number;
+    long made;
     int unfinished;
     long longestMillis;
     long finished;
@@ -31,6 +32,7 @@ final class Second {
     long slowNodes;
     long proxies;
     long medianBusyPercent;
+    long mostBusyPercent;
     long fullNodes;
     String busiest = "";
     String note = "";

@@ -10,14 +10,15 @@ final class Setting {
             Usage: testing/overload [NAME=VALUE]...
               trouble=cut   cut: a zone is cut off. slow: some hosts slow down. surge: the load rises.
                             kill or pause: the busiest node. none: the control.
-              for=15        The seconds that it lasts.
-              after=10      The seconds of load after it.
+              for=15        The seconds that it lasts. A surge lasts 4.
+              after=8       The seconds of load after it. A surge has 12.
               nodes=36      In three zones. The defaults of writers, rate and readers follow from it.
               seed=1
-              factor=10     By which every node's prices are multiplied, give or take a tenth.
+              factor=10     By which every node's prices are multiplied, give or take a tenth. Over 96 nodes it is 7.
               tick=50       In ms, or 0 to leave it to the cluster.
               writers=N     rate=N (writes a second)     workers=N (of each of two teams)
-              slow=3        How many hosts slow down, and by=N how many times. Or by how many times the load rises.
+              slow=3        How many hosts slow down.
+              by=8          How many times slower they get, or how many times the load rises.
               types=true    Also prints each second's most frequent messages, and how busy each node was.
             """;
 
@@ -56,17 +57,17 @@ final class Setting {
             given.put(parts[0], parts[1]);
         }
         trouble = Trouble.valueOf(take("trouble", "cut").toUpperCase(Locale.ROOT));
-        troubleSeconds = number("for", 15);
-        secondsAfter = number("after", 10);
+        troubleSeconds = number("for", trouble == Trouble.SURGE ? 4 : 15);
+        secondsAfter = number("after", trouble == Trouble.SURGE ? 12 : 8);
         nodes = number("nodes", 36);
         seed = number("seed", 1);
-        factor = Double.parseDouble(take("factor", 10));
+        factor = Double.parseDouble(take("factor", nodes <= 96 ? 10 : 7));
         tickMicros = 1000L * number("tick", 50);
         writers = number("writers", Math.min(nodes * 4 / 3, 192));
-        rate = number("rate", 200 * nodes);
-        workers = number("workers", Math.max(1, nodes / 9));
+        rate = number("rate", Math.min(200 * nodes, 48_000));
+        workers = number("workers", Math.max(1, Math.min(nodes / 9, 48)));
         slowHosts = number("slow", Math.max(1, nodes / 12));
-        by = Double.parseDouble(take("by", 4));
+        by = Double.parseDouble(take("by", 8));
         printsTypes = Boolean.parseBoolean(take("types", false));
         if (!given.isEmpty()) {
             throw new IllegalArgumentException("There is no setting " + given.keySet() + ".");

@@ -71,7 +71,7 @@ final class Trial {
     static Outcome run(Setting setting) {
         System.out.println(setting + "\n" + Second.HEADING);
         Outcome outcome = new Trial(setting).run();
-        System.out.println(outcome + (outcome.breaches().isEmpty() ? "" : "; BREACHES: " + outcome.breaches()));
+        System.out.println(outcome + "\nBreaches: " + outcome.breaches());
         return outcome;
     }
 
@@ -103,7 +103,7 @@ final class Trial {
         seconds.subList(printed, seconds.size()).forEach(System.out::println);
         check(clients.unfinished() == 0, "Writes still wait a minute after the load has ended", clients.unfinished());
         cluster.verify();
-        return new Outcome(calm, eve, during, after);
+        return new Outcome(setting.trouble, calm, eve, during, after);
     }
 
     /** Returns what ends it. */

@@ -1,0 +1,40 @@
+package braid.simulation.overload;
+
+import static braid.simulation.ExpectedToFail.SYMPTOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.simulation.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+
+/** No trouble may make more of itself on 36 nodes that pay for their work. {@link Outcome} has the limits. */
+final class OverloadTest {
+    @Test
+    void withoutTroubleTheBusiestNodesAreAboutHalfBusyAndNothingMoves() {
+        Outcome outcome = run("trouble=none", "for=4", "after=2");
+
+        assertThat(outcome.breaches()).isEmpty();
+        assertThat(outcome.during()).allSatisfy(second -> {
+            assertThat(second.mostBusyPercent).isBetween(40L, 75L);
+            assertThat(second.wrongDoubts + second.elections + second.slowNodes).isZero();
+        });
+    }
+
+    @ExpectedToFail
+    void aZonesLossAndReturnDoNotFeedThemselves() {
+        assertThat(run("trouble=cut").breaches()).as(SYMPTOM).isEmpty();
+    }
+
+    @Test
+    void aFewSlowHostsOnlySlowItDown() {
+        assertThat(run("trouble=slow", "for=8").breaches()).isEmpty();
+    }
+
+    @ExpectedToFail
+    void aLoadPastTheCeilingKeepsItsThroughputAndPasses() {
+        assertThat(run("trouble=surge").breaches()).as(SYMPTOM).isEmpty();
+    }
+
+    private static Outcome run(String... setting) {
+        return Trial.run(new Setting(setting));
+    }
+}
