@@ -30,6 +30,11 @@ final class OverloadTest {
     }
 
     @ExpectedToFail
+    void aQuarterOfTheHostsBeingSlowSetsOffNoStorm() {
+        assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches()).as(SYMPTOM).isEmpty();
+    }
+
+    @ExpectedToFail
     void aLoadPastTheCeilingKeepsItsThroughputAndPasses() {
         assertThat(run("trouble=surge").breaches()).as(SYMPTOM).isEmpty();
     }
