@@ -111,7 +111,8 @@ final class SimConnection implements Connection {
     public void close() {
         listener = null;
         if (connecting && process.host.isCharged() && network.isCut(process.host, other().process.host)) {
-            // The other side never hears of this. Otherwise the end of a cut would bring it all attempts at once, to pay for.
+            // The other side never hears of this. Otherwise the end of a cut would bring it all attempts at once, to
+            // pay for.
             blackHole();
             network.forget(other());
         }

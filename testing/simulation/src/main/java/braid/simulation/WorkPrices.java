@@ -85,7 +85,8 @@ public final class WorkPrices implements Prices {
         } else if (message instanceof PeerMessage peer) {
             for (RaftMessage each : peer.raftMessages()) {
                 price += MESSAGE;
-                if (each.body() instanceof RaftMessage.Append append && !append.entries().isEmpty()) {
+                if (each.body() instanceof RaftMessage.Append append
+                        && !append.entries().isEmpty()) {
                     price += APPEND + ofAnEntry * append.entries().size();
                 }
             }

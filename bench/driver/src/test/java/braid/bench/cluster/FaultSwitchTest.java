@@ -85,7 +85,8 @@ class FaultSwitchTest {
     void attemptsThatOutlastACutAreReset() {
         cut(List.of(0), false);
         world.runFor(CUT_MICROS - 100_000);
-        List<Link> attempts = List.of(nodes.get(0).dial(address(1)), nodes.get(2).dial(address(0)));
+        List<Link> attempts =
+                List.of(nodes.get(0).dial(address(1)), nodes.get(2).dial(address(0)));
 
         world.runFor(50_000);
         assertThat(attempts).allMatch(Link::isOpen);

@@ -65,7 +65,8 @@ final class Clients {
         this.feed = feed;
         this.present = present;
         this.writers = setting.writers;
-        this.fillers = Stream.generate(() -> world.noise(VALUE_BYTES)).limit(997).toList();
+        this.fillers =
+                Stream.generate(() -> world.noise(VALUE_BYTES)).limit(997).toList();
         for (int i = 0; i < writers; i++) {
             SimHost host = newHost("writer");
             BraidClient client = cluster.client(host);
@@ -136,7 +137,10 @@ final class Clients {
                 Write write = cluster.history.identify(position, change.key(), change.value(), change.headers());
                 Position before = reached.put(batch.stream(), position);
                 check(before == null || before.compareTo(position) < 0, "A stream went back", write);
-                check(feed.streamOf(position.partition(), 0) == batch.stream(), "A change is in the wrong stream", write);
+                check(
+                        feed.streamOf(position.partition(), 0) == batch.stream(),
+                        "A change is in the wrong stream",
+                        write);
                 onStep(write, team);
             }
         }

@@ -38,26 +38,37 @@ final class Meter {
 
     void fill(Second second) {
         List<SimNode> nodes = cluster.nodes;
-        second.clientMessages = sum(rise("client messages", clients, host -> host.sent().messages()));
-        second.clientBytes = sum(rise("client bytes", clients, host -> host.sent().bytes()));
-        second.clientDials = sum(rise("client dials", clients, host -> host.sent().dials()));
-        second.nodeMessages = sum(rise("messages", nodes, node -> node.host.sent().messages()));
+        second.clientMessages =
+                sum(rise("client messages", clients, host -> host.sent().messages()));
+        second.clientBytes =
+                sum(rise("client bytes", clients, host -> host.sent().bytes()));
+        second.clientDials =
+                sum(rise("client dials", clients, host -> host.sent().dials()));
+        second.nodeMessages =
+                sum(rise("messages", nodes, node -> node.host.sent().messages()));
         second.nodeDials = sum(rise("dials", nodes, node -> node.host.sent().dials()));
         second.wrongDoubts = sum(rise("wrong_doubts_total"));
         second.elections = sum(rise("elections_total"));
 
         long[] batches = rise("gateway_batches_total");
         second.batches = sum(batches);
-        second.proxies = Arrays.stream(batches).filter(count -> count >= BATCHES_OF_A_PROXY).count();
+        second.proxies = Arrays.stream(batches)
+                .filter(count -> count >= BATCHES_OF_A_PROXY)
+                .count();
 
-        long[] links = nodes.stream().mapToLong(node -> counter(node, "links_to_nodes")).sorted().toArray();
+        long[] links = nodes.stream()
+                .mapToLong(node -> counter(node, "links_to_nodes"))
+                .sorted()
+                .toArray();
         second.medianLinks = links[links.length / 2];
         second.mostLinks = links[links.length - 1];
         second.slowNodes = nodes.stream()
-                .filter(node -> node.isRunning() && node.node().context().catalog().isAvoided(node.id()))
+                .filter(node ->
+                        node.isRunning() && node.node().context().catalog().isAvoided(node.id()))
                 .count();
 
-        long[] busy = Arrays.stream(rise("cpu", nodes, node -> node.host.cpuTime().loopMicros()))
+        long[] busy = Arrays.stream(
+                        rise("cpu", nodes, node -> node.host.cpuTime().loopMicros()))
                 .map(micros -> micros / 10_000)
                 .toArray();
         List<Integer> byLoad = IntStream.range(0, busy.length)
@@ -69,7 +80,8 @@ final class Meter {
         second.fullNodes = Arrays.stream(busy).filter(percent -> percent > 90).count();
         second.busiest = byLoad.stream()
                 .limit(3)
-                .map(id -> id + (leads(nodes.get(id)) ? "L" : "") + (batches[id] >= BATCHES_OF_A_PROXY ? "P" : "") + ":" + busy[id])
+                .map(id -> id + (leads(nodes.get(id)) ? "L" : "") + (batches[id] >= BATCHES_OF_A_PROXY ? "P" : "") + ":"
+                        + busy[id])
                 .collect(joining(" "));
         if (!types.isEmpty()) {
             second.note += "\n         busy: " + Arrays.toString(busy);
@@ -83,7 +95,9 @@ final class Meter {
     }
 
     private static boolean leads(SimNode node) {
-        return node.isRunning() && node.node().shards().all().stream().anyMatch(shard -> shard.replica().isLeader());
+        return node.isRunning()
+                && node.node().shards().all().stream()
+                        .anyMatch(shard -> shard.replica().isLeader());
     }
 
     private long[] rise(String counter) {
@@ -95,7 +109,9 @@ final class Meter {
         long[] now = machines.stream().mapToLong(figure).toArray();
         long[] last = before.getOrDefault(name, now);
         before.put(name, now);
-        return IntStream.range(0, now.length).mapToLong(i -> Math.max(0, now[i] - last[i])).toArray();
+        return IntStream.range(0, now.length)
+                .mapToLong(i -> Math.max(0, now[i] - last[i]))
+                .toArray();
     }
 
     private static long counter(SimNode node, String name) {

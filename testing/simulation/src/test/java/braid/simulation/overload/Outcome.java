@@ -39,7 +39,8 @@ record Outcome(Trouble trouble, List<Second> calm, Second eve, List<Second> duri
         if (Math.max(bytes(), traffic(second -> second.clientMessages)) > MOST_TRAFFIC) {
             all.add("over " + MOST_TRAFFIC + " times the clients' traffic");
         }
-        if (secondsToRecover() > Math.min(after.size() - 1, surge ? MOST_SECONDS_AFTER_A_SURGE : MOST_SECONDS_TO_RECOVER)) {
+        if (secondsToRecover()
+                > Math.min(after.size() - 1, surge ? MOST_SECONDS_AFTER_A_SURGE : MOST_SECONDS_TO_RECOVER)) {
             all.add("not normal again in time");
         }
         return all;

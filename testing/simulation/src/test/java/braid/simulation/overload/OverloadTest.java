@@ -31,7 +31,9 @@ final class OverloadTest {
 
     @ExpectedToFail
     void aQuarterOfTheHostsBeingSlowSetsOffNoStorm() {
-        assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches()).as(SYMPTOM).isEmpty();
+        assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches())
+                .as(SYMPTOM)
+                .isEmpty();
     }
 
     @ExpectedToFail

@@ -43,8 +43,11 @@ final class Trial {
     private Trial(Setting setting) {
         this.setting = setting;
         this.world = new World(setting.seed);
-        this.cluster = new SimCluster(world, new Plan(setting.nodes, 2 * setting.nodes, Policy.DEFAULT, tuning(setting)).inZones(3));
-        this.factors = world.random().doubles(setting.nodes, 0.9 * setting.factor, Math.nextUp(1.1 * setting.factor)).toArray();
+        this.cluster = new SimCluster(
+                world, new Plan(setting.nodes, 2 * setting.nodes, Policy.DEFAULT, tuning(setting)).inZones(3));
+        this.factors = world.random()
+                .doubles(setting.nodes, 0.9 * setting.factor, Math.nextUp(1.1 * setting.factor))
+                .toArray();
         cluster.nodes.forEach(node -> charge(node, 0));
         Table table = cluster.createTable("orders", 100 * setting.nodes, "");
         Feed feed = cluster.createFeed("changes", List.of("orders"), List.of(), setting.nodes * 2 / 3);
@@ -145,7 +148,9 @@ final class Trial {
     }
 
     private SimNode busiest() {
-        return Collections.max(cluster.nodes, Comparator.comparingLong(node -> node.host.cpuTime().loopMicros()));
+        return Collections.max(
+                cluster.nodes,
+                Comparator.comparingLong(node -> node.host.cpuTime().loopMicros()));
     }
 
     private void charge(SimNode node, double times) {
