@@ -43,7 +43,8 @@ public interface Catalog {
      * An operator forced a shard back to life, and what readers had of it above {@code stamp} may be gone.
      *
      * @param restored if the cluster was restored instead, that stamp for every shard, or {@link #SPARED}
-     * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded
+     * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded. If instead one shard
+     *     {@linkplain EmptyStart began empty}, such a stamp of the catalog
      * @param noticedIn with that, the id of the term in which each shard found that it was on copies, or 0
      * @param shift the negative of its {@link #jump}. Releases up to 0.5.0 stored 0 or more, which {@link OffsetBases} reads
      *     as they did.
@@ -128,6 +129,14 @@ public interface Catalog {
             return own == SPARED
                     ? ofAll(List.of(SPARED), List.of(), List.of(), shift).at(millis)
                     : new Recovery(shard, own, restored, recordedAt, noticedIn, shift, millis);
+        }
+
+        public Recovery beganEmptyAt(long catalogStamp) {
+            return new Recovery(shard, stamp, restored, List.of(catalogStamp), noticedIn, shift, millis);
+        }
+
+        boolean beganEmpty() {
+            return !isRestore() && !recordedAt.isEmpty();
         }
 
         public boolean isRestore() {

@@ -9,7 +9,7 @@ import braid.model.Table;
 /**
  * What the catalog knows of a table's keys, which decides whether its latest values make a snapshot.
  *
- * @param placedAmong of a pinned table: among how many partitions all its keys were placed, or {@link #MOVED}; 0 for those that it began with
+ * @param placedAmong of a pinned table: among how many partitions all its keys were placed, or {@link #MOVED}; 0 if it has gained none since the cluster had version 9
  * @param vouchedBy the ticket with which an operator has said that its producers, which choose partitions themselves, keep each key in one; or 0
  * @param allKeyedIn 0 if it may have a record without a key. Otherwise one more than the number of the catalog's recoveries, since the next may lose the news of such a record
  */
@@ -27,13 +27,19 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
         return new KeyFacts(partitions, 0, allKeyedIn);
     }
 
-    public KeyFacts vouchedBy(long ticket) {
-        return new KeyFacts(placedAmong, ticket, allKeyedIn);
+    public KeyFacts vouchedBy(long ticket, Feed own) {
+        return new KeyFacts(placedAmong == 0 ? own.kafkaPartitions() : placedAmong, ticket, allKeyedIn);
     }
 
-    /** Returns whether a table's producers choose among several partitions, and nobody has vouched for them. */
+    /** Returns whether only an operator can say that each key of a table is in one partition, and none has. */
     public boolean needsVouching(Feed own) {
-        return own.isPinned() && own.kafkaPartitions() > 1 && own.partitioner() == Partitioner.ANY && vouchedBy == 0;
+        return own.isPinned()
+                && own.kafkaPartitions() > 1
+                && (hasGrownUnnoted(own) || (own.partitioner() == Partitioner.ANY && vouchedBy == 0));
+    }
+
+    private boolean hasGrownUnnoted(Feed own) {
+        return placedAmong == 0 && own.tables().get(0).ranges() != own.kafkaPartitions();
     }
 
     public KeyFacts withKeyless() {
@@ -55,7 +61,18 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
             return;
         }
         String remedy = "read the snapshot of one partition at a time, or write the keys to a new table.";
-        if ((placedAmong == 0 ? table.ranges() : placedAmong) != table.partitions()) {
+        if (hasGrownUnnoted(own)) {
+            throw refusal(
+                    table,
+                    ("it gained partitions before the cluster was upgraded. If it had no records then%s, run %s'braid table set %s --keep latest"
+                                            + " --complete'. If not, ")
+                                    .formatted(
+                                            own.partitioner() == Partitioner.ANY ? ", and its producers keep each key in one partition" : "",
+                                            Keeping.hasAllFields(catalog) ? "" : "'braid cluster upgrade' and then ",
+                                            table.name())
+                            + remedy);
+        }
+        if (placedAmong != 0 && placedAmong != table.partitions()) {
             throw refusal(
                     table,
                     "it has gained partitions or changed its partitioner, and is not known to have been empty then. Instead, "

@@ -187,7 +187,8 @@ final class SnapshotService {
                     return (loss != null && request.voidsOlder()
                                     ? voidThrough(values, loss.through())
                                     : completedFuture(null))
-                            .thenApply(gone -> new FlushedValues(loss != null));
+                            .thenApply(gone -> new FlushedValues(loss != null
+ || EmptyStart.refusalOfSnapshot(shard.id(), request.table(), context.catalog()) != null));
                 });
     }
 

@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.Limits;
 import braid.model.Header;
 import braid.protocol.NamedWriterProtocol.DropWriter;
 import braid.protocol.NamedWriterProtocol.ListWriters;
@@ -29,11 +30,12 @@ public final class NamedWriters {
     }
 
     /**
-     * Saves one change that is too large for a plain writer, under a name that lasts for that change alone. The name is dropped first too,
-     * since the mark of an interrupted attempt would pass this change for saved.
+     * Saves one change that is too large for a plain writer, under a name that lasts for that change alone: the table's, cut to leave room
+     * for a suffix. The name is dropped first too, since the mark of an interrupted attempt would pass this change for saved.
      */
     public CompletableFuture<Void> writeAlone(
-            String name, String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
+            String table, String suffix, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        String name = table.substring(0, Math.min(table.length(), Limits.NAME_CHARS - suffix.length())) + suffix;
         return drop(name)
                 .thenCompose(dropped -> client.openNamedWriter(name))
                 .thenCompose(writer -> {

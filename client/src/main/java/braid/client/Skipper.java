@@ -209,7 +209,7 @@ final class Skipper {
 
     private CompletableFuture<?> write(Bytes key, @Nullable Bytes value, List<Header> headers) {
         return value != null && value.length() > Limits.VALUE_BYTES
-                ? client.namedWriters().writeAlone(deadLetters + ".copy", deadLetters, key, value, headers)
+                ? client.namedWriters().writeAlone(deadLetters, ".copy", key, value, headers)
                 : client.writer().write(deadLetters, key, value, headers);
     }
 

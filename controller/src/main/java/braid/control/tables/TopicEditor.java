@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.catalog.Keeping;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -83,7 +84,9 @@ final class TopicEditor {
                 grow(draft, now.tables().get(0), request.partitions());
                 if (empty) {
                     KeepingEditor.notePlacing(draft, catalog, now.id(), request.partitions());
-                }
+} else if (Keeping.of(catalog, now.id()).keyFacts().placedAmong() == 0) {
+KeepingEditor.notePlacing(draft, catalog, now.id(), now.kafkaPartitions());
+}
             }
         }));
     }

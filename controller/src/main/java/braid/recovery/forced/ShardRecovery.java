@@ -1,5 +1,6 @@
 package braid.recovery.forced;
 
+import braid.catalog.Keeping;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -172,16 +173,13 @@ public final class ShardRecovery {
     }
 
     /** A successor that has not begun has nothing to lose. */
-    private void noteIfEmpty(Draft draft, Recovered step) {
-        ShardRange range =
-                step.shard() == Catalog.SHARD ? null : catalog.shardMap().range(step.shard());
-        boolean hasServed = step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard());
-        if (range != null && step.lastTerm() == 0 && hasServed && AdoptedVersion.in(catalog) >= 9) {
-            draft.put(
-                    EmptyStart.KIND,
-                    step.shard(),
-                    new EmptyStart(range, catalog.edition().version()));
-        }
+    private Catalog.Recovery recoveryBy(Recovered step, long shift) {
+        Catalog.Recovery recovery = Catalog.Recovery.of(step.shard(), step.stamp(), shift, context.loop());
+        boolean hasServed = step.shard() != Catalog.SHARD
+                && (step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard()));
+        return step.lastTerm() == 0 && hasServed
+                ? recovery.beganEmptyAt(catalog.edition().version())
+                : recovery;
     }
 
     private void record(Draft draft, List<Recovered> steps) {
@@ -193,14 +191,13 @@ public final class ShardRecovery {
                 draft.put(
                         new Forced(
                                         0,
-                                        Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
+                                        recoveryBy(step, shift),
                                         step.survivor(),
                                         step.missing(),
                                         0)
-                                .amid(catalog.shardMap(), this::hasNotBegun),
+                                .amid(catalog.shardMap(), this::hasNotBegun).withCompacted(number == catalog.recoveries().size() ? Keeping.compactedIn(catalog) : List.of()),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
-                noteIfEmpty(draft, step);
                 draft.put(
                         Schema.TAKEOVER,
                         shard,

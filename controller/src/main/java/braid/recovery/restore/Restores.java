@@ -1,5 +1,6 @@
 package braid.recovery.restore;
 
+import braid.catalog.Keeping;
 import static braid.protocol.Arguments.require;
 
 import braid.catalog.Catalog;
@@ -314,7 +315,7 @@ public final class Restores {
                     "Recording a restore, which keeps all up to {}",
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
-                    new Forced(0, restore, context.self(), List.of(), ticket)
+                    new Forced(0, restore, context.self(), List.of(), ticket).withCompacted(Keeping.compactedIn(catalog))
                             .amid(
                                     catalog.shardMap(),
                                     shard -> !(starts.containsKey(shard)

@@ -64,7 +64,6 @@ public final class CatalogLines {
             "dates/",
             "doubt/",
             "emptied/",
-            "empty-start/",
             "eras/",
             "first-token/",
             "ids/",

@@ -96,7 +96,7 @@ final class Loader {
 
     private CompletableFuture<?> writeOutsize(ChangeInput change) {
         return client.namedWriters()
-                .writeAlone(table + ".salvage", table, change.key(), change.value(), change.headers());
+                .writeAlone(table, ".salvage", change.key(), change.value(), change.headers());
     }
 
     private void await(Write oldest) {

@@ -57,7 +57,7 @@ final class TableCommand {
 
     @Command(
             name = "create",
-            description = {"Create a table.", "Idle partitions cost nothing, and their number cannot change later."},
+            description = {"Create a table.", "Idle partitions cost nothing. Only a pinned table can gain more later."},
             footer = {
                 "  braid table create orders --partitions 30000",
                 "  braid table create stock --partitions 10000 --partition-by prefix:/",

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.catalog.EmptyStart;
+import braid.catalog.OffsetBases;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.Keeping;
@@ -242,6 +244,25 @@ public final class FrontendContext {
                 ? CompletableFuture.completedFuture(false)
                 : now().thenApply(now ->
                         now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
+    }
+
+    /** See {@link OffsetBases#wasRenumberedSince}. The answer comes on the loop. */
+    public CompletableFuture<Boolean> wasRenumberedSince(long committedMillis, long offset, Feed feed, int stream) {
+        if (recoveries == 0 || !feed.isPinned()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Catalog catalog = shared.node.context().catalog();
+        return atNode(() -> CompletableFuture.completedFuture(OffsetBases.of(catalog, feed, stream)
+                        .wasRenumberedSince(committedMillis, offset, catalog, feed)))
+                .whenCompleteAsync((found, failure) -> {}, loop);
+    }
+
+    /** See {@link EmptyStart#requireNoneIn}. The answer comes on the loop. */
+    public CompletableFuture<Void> requireNoEmptyStart(Feed topic, int partition) {
+        return CompletableFuture.runAsync(
+                        () -> EmptyStart.requireNoneIn(topic, partition, shared.node.context().catalog()),
+                        shared.node.context().loop())
+                .whenCompleteAsync((done, failure) -> {}, loop);
     }
 
     private CompletableFuture<Long> now() {

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.link.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,12 +56,28 @@ public abstract class Story {
     private BraidClient readerClient;
     private boolean loadOn;
 
+    /** What the nodes speak when they first start. */
+    public Versions firstRelease = Versions.OF_THIS_RELEASE;
+
+    /** Restarts the nodes with this release one at a time, and then raises the cluster's version. */
+    public void upgradeToThisRelease() {
+        for (SimNode node : cluster.nodes) {
+            node.host.kill();
+            node.release = Versions.OF_THIS_RELEASE;
+            node.restart();
+            awaitHealth();
+        }
+        world.await(cluster.operator.admin().upgradeCluster());
+        pass(2);
+    }
+
     public void start(int nodes, int shards, int partitions, int streams) {
         start(new Plan(nodes, shards, Policy.DEFAULT, SMALL), partitions, streams);
     }
 
     public void start(Plan plan, int partitions, int streams) {
         cluster = new SimCluster(world, plan);
+cluster.nodes.forEach(node -> node.release = firstRelease);
         orders = cluster.createTable("orders", partitions, "");
         changes = cluster.createFeed("changes", List.of("orders"), List.of(), streams);
         awaitHealth();

@@ -43,6 +43,10 @@ public final class Claims {
             this(feed, stream, Numbering.of(end), end.changes());
         }
 
+        boolean isBeginningAfterALoss(long offset) {
+            return !numbering.eras().isEmpty() && numbering.offsetAt(numbering.positionOf(offset)) == 0;
+        }
+
         public boolean hasGapAfter(long offset) {
             List<Long> bases = numbering.bases();
             return !bases.isEmpty() && offset < bases.get(bases.size() - 1);
@@ -79,8 +83,13 @@ public final class Claims {
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         return claim(call, name, offset).thenCompose(claim -> {
-            RecordDeletion.requireKept(call.broker(), claim, offset);
-            return gate.admit(call.loop(), claim, offset);
+            RecordDeletion.requireKept(call.broker(), claim, claim.numbering.resumedAt(offset));
+            return claim.isBeginningAfterALoss(offset)
+                            && call.context().isCompacted(claim.feed)
+                    ? call.context()
+                            .requireNoEmptyStart(claim.feed, claim.stream)
+                            .thenCompose(none -> gate.admit(call.loop(), claim, offset))
+                    : gate.admit(call.loop(), claim, offset);
         });
     }
 

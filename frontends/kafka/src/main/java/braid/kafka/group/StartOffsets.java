@@ -1,5 +1,7 @@
 package braid.kafka.group;
 
+import braid.server.FrontendContext;
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Outages;
@@ -40,8 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param readADroppedFeed whether it may have read a dropped feed of this name, whose offsets it no longer has
  * @param ticket says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
-record StartOffsets(
-        Caller caller,
+record StartOffsets(FrontendContext context, Caller caller,
         long reader,
         KafkaStart declared,
         Feed feed,
@@ -80,8 +81,7 @@ record StartOffsets(
 
     CompletableFuture<Start> of(int partition) {
         long lostAfter = past == null ? ticket.lostAfter() : Math.min(ticket.lostAfter(), past.lostAfter);
-        return byRecord(partition)
-                .thenCompose(start -> isUsable(committed.get(partition))
+        return byRecord(partition).thenCompose(start -> renumbered(partition, start)).thenCompose(start -> isUsable(committed.get(partition))
                                 || declared != KafkaStart.UNDECLARED
                                 || start.equals(Start.ZERO)
                                 || !exists(partition)
@@ -89,6 +89,24 @@ record StartOffsets(
                         ? completedFuture(start)
                         : caller.outages.either(
                                 feed, partition, () -> afterALoss(partition, start, lostAfter), Outages::refusal));
+    }
+
+    /** A fetch refuses an offset that a loss has renumbered, since it cannot tell when the consumer got there. A commit has its date. */
+    private CompletableFuture<Start> renumbered(int partition, Start start) {
+        KafkaOffset stored = committed.get(partition);
+        if (stored == null || start.offset <= 0 || !exists(partition)) {
+            return completedFuture(start);
+        }
+        Supplier<CompletableFuture<Start>> lookup = () -> caller.offset(feed, partition, Goal.RECENT, 0)
+                .thenApply(Numbering::of)
+                .thenApply(now -> new Start(now.offsetAt(now.positionOf(start.offset)), start.isFirst))
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                        ? completedFuture(start)
+                        : CompletableFuture.failedFuture(failure));
+        return context.wasRenumberedSince(stored.reachedAt(), start.offset, feed, partition)
+                .thenCompose(isSound -> isSound
+                        ? caller.outages.either(feed, partition, lookup, Outages::refusal)
+                        : completedFuture(start));
     }
 
     /** A declaration gives an offset in each partition that one topic has. The topic may have gained others, or a loss have taken it. */

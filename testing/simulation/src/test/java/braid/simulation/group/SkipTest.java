@@ -1,5 +1,7 @@
 package braid.simulation.group;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -84,16 +86,19 @@ class SkipTest {
         });
     }
 
-    @Test
-    void aValueThatOnlyANamedWriterCanSaveGetsItsCopyToo() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, Limits.NAME_CHARS})
+    void aValueThatOnlyANamedWriterCanSaveGetsItsCopyToo(int nameChars) {
+        String table = "r".repeat(nameChars);
+        rig.world.await(rig.client.admin().createTable(table, 2));
         Bytes value = Bytes.utf8("x".repeat(2 << 20));
         var source = rig.world.await(rig.client.openNamedWriter("source"));
         source.put("orders", Bytes.utf8("large"), value, Bytes.utf8("1"));
         rig.world.await(source.flush());
 
-        skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)).deadLetters("rejects"));
+        skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)).deadLetters(table));
 
-        assertThat(read(ReadOptions.feed("rejects"))).map(Change::value).containsExactly(value);
+        assertThat(read(ReadOptions.feed(table))).map(Change::value).containsExactly(value);
     }
 
     @Test

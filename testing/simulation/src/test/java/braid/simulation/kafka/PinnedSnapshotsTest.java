@@ -1,5 +1,6 @@
 package braid.simulation.kafka;
 
+import braid.link.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +50,20 @@ final class PinnedSnapshotsTest extends TopicStory {
         grow();
         setPartitioner(Partitioner.MURMUR2);
         write("a=1");
+
+        assertThat(keysOfASnapshot()).containsExactly("a");
+    }
+
+    @Test
+    void anOperatorCanVouchForATableThatGrewBeforeTheUpgrade() {
+        firstRelease = new Versions(Versions.FIRST, Versions.FIRST);
+startWith(1, Partitioner.AUTO);
+        grow();
+        write("a=1");
+        upgradeToThisRelease();
+        assertThatThrownBy(this::keysOfASnapshot).hasMessageContaining("--complete");
+
+        world.await(cluster.operator.admin().declareComplete(TOPIC));
 
         assertThat(keysOfASnapshot()).containsExactly("a");
     }

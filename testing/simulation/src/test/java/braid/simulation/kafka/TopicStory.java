@@ -54,6 +54,9 @@ abstract class TopicStory extends Story {
 
     SimKafkaClient kafka;
 
+    /** The node that gets the requests. */
+    int entry;
+
     /** The offsets of the records that a consumer got, and the error that stopped it. */
     record Fetched(List<Long> offsets, Errors error) {}
 
@@ -117,7 +120,7 @@ abstract class TopicStory extends Story {
     final void writeAt(long timestamp, String record) {
         String value = after(record);
         var sent = new SimpleRecord(timestamp, Utils.utf8(before(record)), value == null ? null : Utils.utf8(value));
-        assertThat(world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), TOPIC, 0, sent))
+        assertThat(world.await(kafka.producePlainly(SimNode.kafkaAddressOf(entry), TOPIC, 0, sent))
                         .errorCode())
                 .isZero();
     }
@@ -188,7 +191,7 @@ abstract class TopicStory extends Story {
     }
 
     private <R extends ApiMessage> R call(ApiMessage request, int version, Class<R> reply) {
-        return world.await(kafka.call(SimNode.kafkaAddressOf(0), request, version, reply));
+        return world.await(kafka.call(SimNode.kafkaAddressOf(entry), request, version, reply));
     }
 
     private static String before(String pair) {
