@@ -58,7 +58,8 @@ public record EmptyStart(ShardRange range, long ticket) {
                 .filter(Recovery::beganEmpty)
                 .flatMap(recovery -> RecoveredRanges.rangesEver(catalog).stream()
                         .filter(range -> range.shard() == recovery.shard())
-                        .map(range -> new EmptyStart(range, recovery.recordedAt().get(0))))
+                        .map(range ->
+                                new EmptyStart(range, recovery.recordedAt().get(0))))
                 .toList();
     }
 

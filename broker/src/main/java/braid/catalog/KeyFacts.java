@@ -67,7 +67,9 @@ public record KeyFacts(int placedAmong, long vouchedBy, int allKeyedIn) {
                     ("it gained partitions before the cluster was upgraded. If it had no records then%s, run %s'braid table set %s --keep latest"
                                             + " --complete'. If not, ")
                                     .formatted(
-                                            own.partitioner() == Partitioner.ANY ? ", and its producers keep each key in one partition" : "",
+                                            own.partitioner() == Partitioner.ANY
+                                                    ? ", and its producers keep each key in one partition"
+                                                    : "",
                                             Keeping.hasAllFields(catalog) ? "" : "'braid cluster upgrade' and then ",
                                             table.name())
                             + remedy);

@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import braid.wire.Since;
 import braid.config.NodeConfig;
 import braid.host.Heap;
 import braid.model.ClusterSettings;
@@ -10,6 +9,7 @@ import braid.model.Layout;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Token;
+import braid.wire.Since;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -327,13 +327,15 @@ public final class Schema {
             List<Integer> missing,
             long ticket,
             boolean keepsAll,
-            Catalog.@Nullable Recovery ofChanges, @Since(9) List<Integer> compacted) {
+            Catalog.@Nullable Recovery ofChanges,
+            @Since(9) List<Integer> compacted) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
             this(number, recovery, survivor, missing, ticket, false, null, List.of());
         }
 
         public Forced numbered(int other) {
-            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges, compacted); }
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges, compacted);
+        }
 
         public Forced withCompacted(List<Integer> tables) {
             return new Forced(number, recovery, survivor, missing, ticket, keepsAll, ofChanges, tables);
@@ -343,7 +345,14 @@ public final class Schema {
         public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
             Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
             return new Forced(
-                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed, compacted);
+                    number,
+                    recovery,
+                    survivor,
+                    missing,
+                    ticket,
+                    keepsAll,
+                    narrowed.equals(recovery) ? null : narrowed,
+                    compacted);
         }
     }
 

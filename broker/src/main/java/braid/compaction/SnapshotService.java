@@ -188,7 +188,8 @@ final class SnapshotService {
                                     ? voidThrough(values, loss.through())
                                     : completedFuture(null))
                             .thenApply(gone -> new FlushedValues(loss != null
- || EmptyStart.refusalOfSnapshot(shard.id(), request.table(), context.catalog()) != null));
+                                    || EmptyStart.refusalOfSnapshot(shard.id(), request.table(), context.catalog())
+                                            != null));
                 });
     }
 

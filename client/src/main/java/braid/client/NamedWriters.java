@@ -1,7 +1,7 @@
 package braid.client;
 
-import braid.model.Limits;
 import braid.model.Header;
+import braid.model.Limits;
 import braid.protocol.NamedWriterProtocol.DropWriter;
 import braid.protocol.NamedWriterProtocol.ListWriters;
 import braid.protocol.NamedWriterProtocol.WriterInfo;

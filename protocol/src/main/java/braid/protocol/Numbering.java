@@ -1,11 +1,11 @@
 package braid.protocol;
 
-import java.util.Collections;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.Offset;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -29,7 +29,13 @@ import java.util.List;
  * @param renumbered those of the bases that apply to the earlier positions too, in order
  */
 public record Numbering(
-        int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow, List<Long> renumbered) {
+        int recoveries,
+        long first,
+        List<Long> eras,
+        List<Long> bases,
+        List<Gap> gaps,
+        long deletedBelow,
+        List<Long> renumbered) {
     /** The counts from one up to another, which no change has. */
     public record Gap(long from, long to) {}
 
@@ -65,7 +71,8 @@ public record Numbering(
                 answer.eras(),
                 answer.bases(),
                 answer.gaps(),
-                answer.deletedBelow(), answer.renumbered());
+                answer.deletedBelow(),
+                answer.renumbered());
     }
 
     public Numbering withDeletedBelow(long offset) {
@@ -105,8 +112,8 @@ public record Numbering(
                 throw unsafe(offset, kept == Offset.NONE ? kept : positionAt(kept, gaps));
             }
             long lowest = renumbered.contains(baseOf(era)) ? 0 : start;
-if (position >= Math.max(0, lowest - COUNTED_BACK) && lowest <= kept) {
-return positionAt(Math.max(position, lowest), gaps);
+            if (position >= Math.max(0, lowest - COUNTED_BACK) && lowest <= kept) {
+                return positionAt(Math.max(position, lowest), gaps);
             }
             kept = Math.min(kept, start);
             start = Long.MAX_VALUE;
@@ -120,11 +127,13 @@ return positionAt(Math.max(position, lowest), gaps);
             return offset;
         }
         long position = positionOf(offset);
-        long base = renumbered.stream().filter(each -> each > offset).findFirst().orElseThrow();
+        long base =
+                renumbered.stream().filter(each -> each > offset).findFirst().orElseThrow();
         long kept = Collections.min(eras.subList(bases.indexOf(base), bases.lastIndexOf(base) + 1));
         if (position > positionAt(0, gaps) && position < positionAt(kept, gaps)) {
             throw new BraidException(
-                    ErrorCode.CURSOR_EXPIRED, ("Offset %d is from before a forced recovery or a restore. The topic is compacted, so this reader may have been spared records"
+                    ErrorCode.CURSOR_EXPIRED,
+                    ("Offset %d is from before a forced recovery or a restore. The topic is compacted, so this reader may have been spared records"
                                     + " whose replacements are lost. Empty your copy, and read from the beginning. If the copy is older than what was lost, seek to %d.")
                             .formatted(offset, offsetAt(position)));
         }
@@ -176,7 +185,7 @@ return positionAt(Math.max(position, lowest), gaps);
     /** A record batch cannot span the jump before an era, nor a gap. */
     public boolean beginsEra(long position) {
         return !(eras.isEmpty() && gaps.isEmpty())
- && (offsetAfter(position) != offsetAfter(position - 1) + 1 || keptEndAfter(position - 1) == position);
+                && (offsetAfter(position) != offsetAfter(position - 1) + 1 || keptEndAfter(position - 1) == position);
     }
 
     /**

@@ -215,11 +215,12 @@ public final class Offsets {
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         DeletedRecords deletions = DeletedRecords.of(context.catalog(), feed.id());
-List<Long> renumbered = bases.renumbered(context.catalog(), feed);
+        List<Long> renumbered = bases.renumbered(context.catalog(), feed);
         CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream()
                         .map(recovery -> keptBy(recovery, recoveries))
                         .toList())
-                .thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0, renumbered))
+                .thenApply(eras ->
+                        new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0, renumbered))
                 .thenCompose(plain -> new RenumberedDeletions(counts, eraStarts, recoveries, deletions)
                         .addTo(plain, bases.recoveries(), this::trimmedThrough));
         long deletedBelow = deletions.offsetIn(stream);
@@ -236,7 +237,9 @@ List<Long> renumbered = bases.renumbered(context.catalog(), feed);
             case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
             case DELETABLE ->
                 numbering.thenCompose(known -> within((first, last) -> lastBefore(
-                        Numbering.countAt(Math.max(known.positionsDeleted(deletedBelow), known.positionsBelow(request.given())), gaps),
+                        Numbering.countAt(
+                                Math.max(known.positionsDeleted(deletedBelow), known.positionsBelow(request.given())),
+                                gaps),
                         request.position().stamp(),
                         first,
                         last)));
@@ -262,7 +265,8 @@ List<Long> renumbered = bases.renumbered(context.catalog(), feed);
                     !isDeleted && point.isTrimmedBySize,
                     request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
                     gaps,
-                    known.deletedBelow(), renumbered);
+                    known.deletedBelow(),
+                    renumbered);
         });
     }
 

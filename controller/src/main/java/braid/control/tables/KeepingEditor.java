@@ -144,7 +144,8 @@ final class KeepingEditor {
                     boolean hasLoss = shards.stream().anyMatch(FlushedValues::hasLoss);
                     // That refusal comes first, so the operator has not been told of any gap.
                     return before.keyFacts().needsVouching(tableOf(request)) && (before.isForSnapshots() || !hasLoss)
-                            ? held(before, request).with(before.keyFacts().vouchedBy(request.ticket(), tableOf(request)))
+                            ? held(before, request)
+                                    .with(before.keyFacts().vouchedBy(request.ticket(), tableOf(request)))
                             : (hasLoss ? before : held(before, request)).acceptedBy(request.ticket());
                 }));
     }

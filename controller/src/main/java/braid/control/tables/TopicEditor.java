@@ -1,6 +1,5 @@
 package braid.control.tables;
 
-import braid.catalog.Keeping;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -8,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.GivenSettings;
+import braid.catalog.Keeping;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.link.Futures;
@@ -84,9 +84,9 @@ final class TopicEditor {
                 grow(draft, now.tables().get(0), request.partitions());
                 if (empty) {
                     KeepingEditor.notePlacing(draft, catalog, now.id(), request.partitions());
-} else if (Keeping.of(catalog, now.id()).keyFacts().placedAmong() == 0) {
-KeepingEditor.notePlacing(draft, catalog, now.id(), now.kafkaPartitions());
-}
+                } else if (Keeping.of(catalog, now.id()).keyFacts().placedAmong() == 0) {
+                    KeepingEditor.notePlacing(draft, catalog, now.id(), now.kafkaPartitions());
+                }
             }
         }));
     }

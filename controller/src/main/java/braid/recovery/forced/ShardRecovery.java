@@ -1,6 +1,5 @@
 package braid.recovery.forced;
 
-import braid.catalog.Keeping;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -9,7 +8,7 @@ import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
-import braid.catalog.EmptyStart;
+import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -27,7 +26,6 @@ import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.ShardRange;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.FindSilentNodes;
@@ -189,13 +187,12 @@ public final class ShardRecovery {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
-                        new Forced(
-                                        0,
-                                        recoveryBy(step, shift),
-                                        step.survivor(),
-                                        step.missing(),
-                                        0)
-                                .amid(catalog.shardMap(), this::hasNotBegun).withCompacted(number == catalog.recoveries().size() ? Keeping.compactedIn(catalog) : List.of()),
+                        new Forced(0, recoveryBy(step, shift), step.survivor(), step.missing(), 0)
+                                .amid(catalog.shardMap(), this::hasNotBegun)
+                                .withCompacted(
+                                        number == catalog.recoveries().size()
+                                                ? Keeping.compactedIn(catalog)
+                                                : List.of()),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

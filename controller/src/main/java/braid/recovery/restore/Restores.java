@@ -1,12 +1,12 @@
 package braid.recovery.restore;
 
-import braid.catalog.Keeping;
 import static braid.protocol.Arguments.require;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryId;
+import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Folder;
 import braid.catalog.Schema.Forced;
@@ -315,7 +315,8 @@ public final class Restores {
                     "Recording a restore, which keeps all up to {}",
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
-                    new Forced(0, restore, context.self(), List.of(), ticket).withCompacted(Keeping.compactedIn(catalog))
+                    new Forced(0, restore, context.self(), List.of(), ticket)
+                            .withCompacted(Keeping.compactedIn(catalog))
                             .amid(
                                     catalog.shardMap(),
                                     shard -> !(starts.containsKey(shard)

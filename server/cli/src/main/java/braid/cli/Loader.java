@@ -95,8 +95,7 @@ final class Loader {
     }
 
     private CompletableFuture<?> writeOutsize(ChangeInput change) {
-        return client.namedWriters()
-                .writeAlone(table, ".salvage", change.key(), change.value(), change.headers());
+        return client.namedWriters().writeAlone(table, ".salvage", change.key(), change.value(), change.headers());
     }
 
     private void await(Write oldest) {

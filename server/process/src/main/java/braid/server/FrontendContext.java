@@ -1,10 +1,10 @@
 package braid.server;
 
-import braid.catalog.EmptyStart;
-import braid.catalog.OffsetBases;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
+import braid.catalog.EmptyStart;
 import braid.catalog.Keeping;
+import braid.catalog.OffsetBases;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -260,7 +260,8 @@ public final class FrontendContext {
     /** See {@link EmptyStart#requireNoneIn}. The answer comes on the loop. */
     public CompletableFuture<Void> requireNoEmptyStart(Feed topic, int partition) {
         return CompletableFuture.runAsync(
-                        () -> EmptyStart.requireNoneIn(topic, partition, shared.node.context().catalog()),
+                        () -> EmptyStart.requireNoneIn(
+                                topic, partition, shared.node.context().catalog()),
                         shared.node.context().loop())
                 .whenCompleteAsync((done, failure) -> {}, loop);
     }

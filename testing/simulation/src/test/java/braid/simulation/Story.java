@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.link.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.link.Versions;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -77,7 +77,7 @@ public abstract class Story {
 
     public void start(Plan plan, int partitions, int streams) {
         cluster = new SimCluster(world, plan);
-cluster.nodes.forEach(node -> node.release = firstRelease);
+        cluster.nodes.forEach(node -> node.release = firstRelease);
         orders = cluster.createTable("orders", partitions, "");
         changes = cluster.createFeed("changes", List.of("orders"), List.of(), streams);
         awaitHealth();

@@ -84,8 +84,7 @@ public final class Claims {
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         return claim(call, name, offset).thenCompose(claim -> {
             RecordDeletion.requireKept(call.broker(), claim, claim.numbering.resumedAt(offset));
-            return claim.isBeginningAfterALoss(offset)
-                            && call.context().isCompacted(claim.feed)
+            return claim.isBeginningAfterALoss(offset) && call.context().isCompacted(claim.feed)
                     ? call.context()
                             .requireNoEmptyStart(claim.feed, claim.stream)
                             .thenCompose(none -> gate.admit(call.loop(), claim, offset))

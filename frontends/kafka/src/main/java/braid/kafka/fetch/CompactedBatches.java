@@ -1,7 +1,5 @@
 package braid.kafka.fetch;
 
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.ByteBufAllocator;
 import braid.model.ChangeFormat;
 import braid.model.Piece;
 import braid.model.Run;
@@ -9,7 +7,9 @@ import braid.model.Stamps;
 import braid.protocol.CompactedProtocol.CompactedPage;
 import braid.protocol.Numbering;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayDeque;
 
 /**
@@ -41,7 +41,7 @@ final class CompactedBatches {
             Chunk next = partition.chunkAfter(position);
             if (next == null || position < next.start()) {
                 long limit = Math.min(page.reached(), partition.numbering.keptEndAfter(position));
-next = batches.encode(position, next == null ? limit : Math.min(limit, next.start()));
+                next = batches.encode(position, next == null ? limit : Math.min(limit, next.start()));
                 partition.add(next);
             }
             position = next.end();

@@ -250,7 +250,8 @@ final class OffsetFetches {
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
                     return Futures.all(partitions.stream()
-                                    .map(new StartOffsets(call.context(),
+                                    .map(new StartOffsets(
+                                            call.context(),
                                             call.caller(),
                                             call.client(),
                                             record.start(),

@@ -71,7 +71,8 @@ public final class SkipGuard {
                     String fault = Numbering.of(end).faultOf(offset, end.changes());
                     return fault.isEmpty()
                             ? caller.offset(feed, partition, Goal.EARLIEST, 0)
-                                    .thenApply(first -> requireNotBefore(first, Numbering.of(first).resumedAt(offset)))
+                                    .thenApply(first -> requireNotBefore(
+                                            first, Numbering.of(first).resumedAt(offset)))
                             : Futures.refused(ErrorCode.CURSOR_FOREIGN, fault);
                 }),
                 () -> completedFuture(offset));

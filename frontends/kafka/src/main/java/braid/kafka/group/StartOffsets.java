@@ -1,7 +1,5 @@
 package braid.kafka.group;
 
-import braid.server.FrontendContext;
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Outages;
@@ -20,10 +18,12 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.server.FrontendContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,9 @@ import org.jspecify.annotations.Nullable;
  * @param readADroppedFeed whether it may have read a dropped feed of this name, whose offsets it no longer has
  * @param ticket says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
-record StartOffsets(FrontendContext context, Caller caller,
+record StartOffsets(
+        FrontendContext context,
+        Caller caller,
         long reader,
         KafkaStart declared,
         Feed feed,
@@ -81,7 +83,9 @@ record StartOffsets(FrontendContext context, Caller caller,
 
     CompletableFuture<Start> of(int partition) {
         long lostAfter = past == null ? ticket.lostAfter() : Math.min(ticket.lostAfter(), past.lostAfter);
-        return byRecord(partition).thenCompose(start -> renumbered(partition, start)).thenCompose(start -> isUsable(committed.get(partition))
+        return byRecord(partition)
+                .thenCompose(start -> renumbered(partition, start))
+                .thenCompose(start -> isUsable(committed.get(partition))
                                 || declared != KafkaStart.UNDECLARED
                                 || start.equals(Start.ZERO)
                                 || !exists(partition)

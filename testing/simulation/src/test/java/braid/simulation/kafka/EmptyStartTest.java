@@ -39,7 +39,8 @@ final class EmptyStartTest extends TopicStory {
 
     private void loseItsShard() {
         var topic = world.await(cluster.operator.describe(TOPIC));
-        int shard = topic.partitionsOfKafka(0, node(0).node().context().catalog().shardMap().now())
+        int shard = topic.partitionsOfKafka(
+                        0, node(0).node().context().catalog().shardMap().now())
                 .keySet()
                 .iterator()
                 .next();

@@ -1,11 +1,11 @@
 package braid.simulation.kafka;
 
-import braid.link.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
+import braid.link.Versions;
 import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.protocol.TopicAdminProtocol.GrowTable;
@@ -57,7 +57,7 @@ final class PinnedSnapshotsTest extends TopicStory {
     @Test
     void anOperatorCanVouchForATableThatGrewBeforeTheUpgrade() {
         firstRelease = new Versions(Versions.FIRST, Versions.FIRST);
-startWith(1, Partitioner.AUTO);
+        startWith(1, Partitioner.AUTO);
         grow();
         write("a=1");
         upgradeToThisRelease();
