@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.GivenSettings;
+import braid.catalog.Keeping;
 import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.link.Futures;
@@ -83,6 +84,8 @@ final class TopicEditor {
                 grow(draft, now.tables().get(0), request.partitions());
                 if (empty) {
                     KeepingEditor.notePlacing(draft, catalog, now.id(), request.partitions());
+                } else if (Keeping.of(catalog, now.id()).keyFacts().placedAmong() == 0) {
+                    KeepingEditor.notePlacing(draft, catalog, now.id(), now.kafkaPartitions());
                 }
             }
         }));
