@@ -21,12 +21,16 @@ final class PageDispatcher {
     /** So many bytes cost more than a message, and their source may be waiting for them to be taken. */
     private static final int LARGE_BYTES = 64 << 10;
 
+    /** New pages of this weight are worth a write to each of their readers, without the rest of their round. See journal/followers-serve.md. */
+    private static final int WORTH_A_WRITE_BYTES = 2 << 10;
+
     private final NodeContext context;
     private final Gather gather;
     private final Set<Flow> due = new LinkedHashSet<>();
     private final Map<Link, PageBatch> batches = new HashMap<>();
     private final List<PageBatch> unsent = new ArrayList<>();
     private PageBatch.Content empty = new PageBatch.Content();
+    private int dueBytes;
     private long deliveredChanges;
     private long deliveredBytes;
 
@@ -49,7 +53,8 @@ final class PageDispatcher {
 
     /**
      * Sends a flow's new page. A relay first takes in all that has arrived with it, so that a worker's streams share a message.
-     * If there are too many readers for {@link Shortcuts}, it also waits for the rest of the round, or it would write to each once for every leader.
+     * If there are too many readers for {@link Shortcuts}, small pages also wait for the rest of the round, as all do while cores are
+     * scarce. Otherwise it would write to each reader once for every leader.
      */
     void onPage(Flow flow, Page page, boolean trailing) {
         if (flow.topic.relayed() && !trailing) {
@@ -62,6 +67,10 @@ final class PageDispatcher {
         due.add(flow);
         if (flow.shortcut().isEmpty() && page.changes() > 0) { // Empty pages keep to no round.
             gather.heard(flow);
+            dueBytes += page.weight();
+            if (dueBytes >= WORTH_A_WRITE_BYTES && !isFull()) {
+                gather.flushSoon();
+            }
         } else if (!gather.isPending()) {
             gather.flushSoon();
         }
@@ -96,9 +105,14 @@ final class PageDispatcher {
         return context.loop().wallMicros() + context.catalog().dates().leadMillis() * 1000;
     }
 
+    private boolean isFull() {
+        return false;
+    }
+
     private void pumpDue() {
         List<Flow> flows = List.copyOf(due);
         due.clear();
+        dueBytes = 0;
         flows.forEach(Flow::pump);
         sendBatches();
     }

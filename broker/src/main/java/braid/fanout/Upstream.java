@@ -55,7 +55,7 @@ final class Upstream extends IncomingSubscription implements PageSource {
         position = page.to();
         if (worthOwnMerger != isWorthOwnMerger()) {
             worthOwnMerger = !worthOwnMerger;
-            if (context().relaysMayMerge(view.stream())) {
+            if (context().mayMergeAsARelay(view.stream())) {
                 chooseAgain();
             }
         }
@@ -96,9 +96,10 @@ final class Upstream extends IncomingSubscription implements PageSource {
     @Override
     protected int firstChoice(NodeContext context, List<Integer> replicas) {
         if (worthOwnMerger
-                && context.relaysMayMerge(view.stream())
+                && replicas.contains(context.self())
+                && context.mayMergeAsARelay(view.stream())
                 && !context.catalog().isAvoided(context.self())) {
-            return Math.max(0, replicas.indexOf(context.self()));
+            return replicas.indexOf(context.self());
         }
         return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
     }

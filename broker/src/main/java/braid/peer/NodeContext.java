@@ -1,5 +1,6 @@
 package braid.peer;
 
+import java.util.stream.Stream;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
@@ -58,20 +59,19 @@ public record NodeContext(
     }
 
     /**
-     * Returns whether a busy relay should merge a stream from its own replica, as it should if one node leads all shards. Every change waits for
-     * that node's loop, and its followers are the relays anyway. With several leaders a relay holds few of its readers' shards, or leads too.
+     * Returns whether this node, as a busy relay, should merge a stream from its own replica. That saves two hops. It does if it leads too, and
+     * so syncs in every round anyway, or if one node leads all shards. Other followers hold few of their readers' shards, and may sync in bulk.
      */
-    public boolean relaysMayMerge(int stream) {
-        return !isWide(stream) && hasLoneLeader();
+    public boolean mayMergeAsARelay(int stream) {
+        return !isWide(stream) && (hasLoneLeader() || preferredLeaders().anyMatch(node -> node == self()));
     }
 
-    private boolean hasLoneLeader() {
-        return catalog.shardMap().now().shards().stream()
-                        .flatMap(shard -> catalog.replicasOf(shard).stream().limit(1))
-                        .distinct()
-                        .limit(2)
-                        .count()
-                == 1;
+    public boolean hasLoneLeader() {
+        return preferredLeaders().distinct().limit(2).count() == 1;
+    }
+
+    private Stream<Integer> preferredLeaders() {
+        return catalog.shardMap().now().shards().stream().flatMap(shard -> catalog.replicasOf(shard).stream().limit(1));
     }
 
     /** Returns how long busy senders batch. */

@@ -99,7 +99,7 @@ public final class RelayAssigner {
                 table,
                 ((long) feed.id() << 32) + streams.stream().sorted().toList().hashCode(),
                 streams.contains(View.WHOLE_FEED) ? 1 : (double) streams.size() / feed.streams(),
-                mergers.size() == 1 && !context.relaysMayMerge(streams.get(0)) ? fitFor(zone, mergers) : List.of(),
+                mergers.size() == 1 && !context.hasLoneLeader() ? fitFor(zone, mergers) : List.of(),
                 candidates);
         Set<Integer> order = new LinkedHashSet<>(List.of(chosen));
         if (mergers.equals(order)) {
