@@ -43,8 +43,6 @@ final class DelayMeter {
     private final Map<Integer, Looks> echoes = new TreeMap<>();
     private final Looks syncs = new Looks();
     private final Looks work = new Looks();
-    private final Looks lateness = new Looks();
-    private long lookedAt;
     private CpuTime used;
     private long looks;
 
@@ -52,13 +50,10 @@ final class DelayMeter {
         this.replicas = replicas;
         this.context = context;
         this.used = context.host().cpuTime();
-        this.lookedAt = context.loop().nowMicros();
     }
 
     void look(Set<Integer> neighbours) {
         looks++;
-        lateness.add(Math.abs(context.loop().nowMicros() - lookedAt - LOOK_MICROS));
-        lookedAt = context.loop().nowMicros();
         echoes.keySet().retainAll(neighbours);
         for (int node : neighbours) {
             Link link = context.peers().to(node);
@@ -68,11 +63,6 @@ final class DelayMeter {
         CpuTime before = used;
         used = context.host().cpuTime();
         work.add(Math.max(used.loopMicros() - before.loopMicros(), used.perCoreMicros() - before.perCoreMicros()));
-    }
-
-    /** Returns by how much this node's own timers have repeatedly been late. */
-    long ownStallMicros() {
-        return lateness.read().recurringMicros();
     }
 
     Delays read() {

@@ -52,6 +52,7 @@ public final class SlowCheck {
     private final Shards shards;
     private final Catalog catalog;
     private final DelayMeter meter;
+    private final RecentMarks recentMarks;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Set<Integer>> replicaSets = new LinkedHashSet<>();
     private final Set<Integer> asking = new HashSet<>();
@@ -70,6 +71,7 @@ public final class SlowCheck {
         this.shards = shards;
         this.catalog = context.catalog();
         this.meter = new DelayMeter(context, shards.replicas());
+        this.recentMarks = new RecentMarks(context.loop(), catalog);
     }
 
     public void start(Editor editor) {
@@ -78,6 +80,7 @@ public final class SlowCheck {
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
         context.counters().add("jams_total", context.peers()::jams);
+        context.counters().add("trouble_seconds_total", () -> context.peers().links().troubleMicros() / 1_000_000);
         context.peers().onJam(this::markIfJammed);
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }
@@ -160,7 +163,7 @@ public final class SlowCheck {
                 suspectedSince.put(suspect.node(), since);
                 calmSince = suspect.node() == context.self() ? looks : calmSince;
                 // When all turn slow at once, the one with the newest figures seems alone in that.
-                if (Math.min(one.look, other.look) > since && !isStalling() && !catalog.isAvoided(suspect.node())) {
+                if (Math.min(one.look, other.look) > since && mayBlame(suspect.node())) {
                     mark(new MarkSlow(suspect.node(), evidence));
                 }
             });
@@ -168,8 +171,10 @@ public final class SlowCheck {
     }
 
     /** When all nodes stall, the busiest has the longest queues, and so would whichever got its work. */
-    private boolean isStalling() {
-        return meter.ownStallMicros() > SlowVerdict.HARMLESS_MICROS;
+    private boolean mayBlame(int node) {
+        return context.peers().links().ownStallMicros() <= SlowVerdict.HARMLESS_MICROS
+                && !catalog.isAvoided(node)
+                && recentMarks.hasRoom();
     }
 
     private void followOwnMark() {
@@ -200,7 +205,7 @@ public final class SlowCheck {
 
     private void record(Draft draft, MarkSlow mark) {
         boolean slow = !mark.evidence().isEmpty();
-        if (slow && !catalog.isAvoided(mark.node())) {
+        if (slow && !catalog.isAvoided(mark.node()) && recentMarks.hasRoom()) {
             draft.put(Schema.SLOW, mark.node(), new Schema.Slow(mark.node(), mark.evidence()));
         } else if (!slow && catalog.isAvoided(mark.node())) {
             draft.remove(Schema.SLOW, mark.node());

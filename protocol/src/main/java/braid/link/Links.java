@@ -33,7 +33,8 @@ public final class Links {
     BiPredicate<Link, Message> isUnwanted = (link, message) -> false;
     Supplier<@Nullable Message> preface = () -> null;
     final AnswerTimeout patience = new AnswerTimeout();
-    final Jams jams = new Jams();
+    final Spell spell = new Spell();
+    final Jams jams = new Jams(spell);
     final Traffic traffic = new Traffic();
     private final Network network;
     private Supplier<Hello> self;
@@ -158,6 +159,16 @@ public final class Links {
         return wrongDoubts;
     }
 
+    /** Returns for how long this process has been in {@linkplain Spell spells} of trouble, and so slow to doubt. */
+    public long troubleMicros() {
+        return spell.totalMicros();
+    }
+
+    /** Returns by how much this process's own timers have been late of late. */
+    public long ownStallMicros() {
+        return patience.ownStallMicros();
+    }
+
     public void close() {
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }
@@ -190,7 +201,7 @@ public final class Links {
     private void sweep() {
         long now = loop.nowMicros();
         patience.onSweep(now - sweptAt);
-        jams.onSweep(patience.lateMicros());
+        spell.onSweep(patience.lateMicros());
         traffic.startSweep();
         sweptAt = now;
         List<Link> all = List.copyOf(open);

@@ -10,6 +10,7 @@ import braid.wire.Message;
 /**
  * The dialling end, which must notice trouble fast, to go elsewhere. It asks for echoes, and doubts the link while one is
  * overdue. A doubted link stays open, so a wrong doubt ends with the echo, whose delay then makes the next wait longer.
+ * In a {@link Spell}, only the links that its first fault has hit are doubted before the longest wait is over.
  *
  * <p>An echo may queue behind megabytes in either direction. So only time counts in which nothing arrived here, or in
  * which, by its own pings, nothing arrived at the other end. If it is stuck in such a queue, the link has {@linkplain Jams jammed}.
@@ -54,6 +55,7 @@ final class Prober implements Liveness {
 
     private boolean workSinceAsked;
     private boolean doubted;
+    private long answeredInSpell = -1;
     private long slowestEcho;
     private long quickestEcho = Long.MAX_VALUE;
     private int sweepsHeardInARow;
@@ -102,6 +104,9 @@ final class Prober implements Liveness {
         } else if (message instanceof Ping ping && sweepsSinceSent - ping.silentSweeps() >= ECHO_SWEEPS) {
             check(); // The ping has been long on its way.
         } else if (asking && message instanceof Hello) {
+            if (doubted) {
+                links.spell.holdStill();
+            }
             onAnswered();
         } else if (asking && message instanceof EchoReply reply) {
             long micros = links.loop.nowMicros() - askedAt;
@@ -158,7 +163,7 @@ final class Prober implements Liveness {
             workSinceAsked = false;
             missed = false;
             sendsLoad = false;
-            mayJam = lastEchoWasLate ? mayJam : links.jams.isCalm();
+            mayJam = lastEchoWasLate ? mayJam : links.spell.wasCalm();
             wasFull = false;
             link.signal(new EchoRequest());
         }
@@ -195,14 +200,14 @@ final class Prober implements Liveness {
     }
 
     private void onJammed() {
-        links.jams.onTrouble();
+        links.spell.onTrouble();
         if (!(sendsLoad || wasFull || link.receivesLoad() || links.jams.hasJustActed())) {
             return; // Nothing shows that a queue could have formed.
         }
         if (mayJam && !links.jams.hasJustActed() && isSurging()) {
-            links.jams.onOwnQueues();
+            links.spell.holdStill();
         }
-        boolean acts = mayJam && link.isOpen() && links.jams.isSpellNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
+        boolean acts = mayJam && link.isOpen() && links.spell.isNew() && Integer.bitCount(work) >= STEADY_SWEEPS;
         mayJam = false;
         if (acts) {
             links.checkAll();
@@ -228,6 +233,7 @@ final class Prober implements Liveness {
         // The other end's count of silence may have run since the request.
         ownSilence = sweepsSinceSent == sweepsSinceAsked ? 0 : sweepsSinceAsked;
         asking = false;
+        answeredInSpell = links.spell.number();
         if (doubted) {
             doubted = false;
             links.onWrongDoubt();
@@ -240,12 +246,21 @@ final class Prober implements Liveness {
         if (sweepsOverdue > AnswerTimeout.MOST_SWEEPS) {
             link.giveUp(why);
         } else if (sweepsOverdue >= patience && !doubted) {
-            doubted = true;
-            if (greeted) {
-                links.jams.onTrouble();
-                links.checkAll();
+            if (greeted) { // A node that stays away is no new trouble.
+                links.spell.onTrouble();
             }
-            link.doubt(why);
+            if (mayDoubtEarly() || sweepsOverdue == AnswerTimeout.MOST_SWEEPS) {
+                doubted = true;
+                if (greeted) {
+                    links.checkAll();
+                }
+                link.doubt(why);
+            }
         }
+    }
+
+    /** A node that has answered since the spell began was not hit by its fault, and is about to get the backlog. */
+    private boolean mayDoubtEarly() {
+        return links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
     }
 }

@@ -153,6 +153,18 @@ final class SlowNodesTest extends Story {
     }
 
     @Test
+    void manySlowNodesAreMarkedAFewAtATime() {
+        startUnderLoad();
+        List<SimNode> slow = List.of(leaderOf(0), leaderOf(6), leaderOf(12), leaderOf(18));
+        slow.forEach(node -> begin(Ailment.DELAYED, node));
+        pass(10);
+        assertThat(avoided()).hasSize(2);
+
+        pass(12);
+        assertThat(avoided()).containsExactlyInAnyOrderElementsOf(slow.stream().map(SimNode::id).toList());
+    }
+
+    @Test
     void oneLongPauseIsNotSlowness() {
         startUnderLoad();
         SimNode paused = leaderOf(5);
