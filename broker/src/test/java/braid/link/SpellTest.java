@@ -86,6 +86,26 @@ final class SpellTest {
         assertThat(doubted).containsExactly(0, 1);
     }
 
+    @Test
+    void aNodeThatIsKnownToBeSilentIsNotWaitedForAgain() {
+        servers.get(0).pause();
+        world.runFor(1_500_000);
+        dial(0);
+        world.runFor(333_000);
+        assertThat(doubted).containsExactly(0, 0);
+    }
+
+    @Test
+    void theReturnOfASilentNodeBeginsASpell() {
+        servers.get(0).pause();
+        client.loop().every(1_000_000, () -> links.dial("server0:1"));
+        world.runFor(Duration.ofMillis(6_950));
+        servers.get(0).resume();
+        world.runFor(200_000);
+        stall(1);
+        assertThat(doubted).containsExactly(0);
+    }
+
     private void stall(int node) {
         servers.get(node).pause();
         world.runFor(600_000);

@@ -322,6 +322,9 @@ public final class Link {
     }
 
     void giveUp(String why) {
+        if (dialled) {
+            links.onSilent(name);
+        }
         close(unavailable(why));
     }
 

@@ -9,8 +9,11 @@ import braid.model.ErrorCode;
 import braid.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -26,6 +29,9 @@ public final class Links {
     /** Going through every open call is too much for each sweep. */
     private static final int EXPIRY_SWEEPS = 4;
 
+    /** An address that has fallen silent is expected to stay so for this long. */
+    private static final long SILENCE_MICROS = 1_000_000;
+
     final Loop loop;
     final Dispatcher dispatcher;
     BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
@@ -40,6 +46,7 @@ public final class Links {
     private Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
     private final List<BiConsumer<Link, Hello>> greetingChecks = new ArrayList<>();
+    private final Map<String, Long> silentUntil = new HashMap<>();
     private Loop.Timer sweeper = () -> {};
     private long sweeps;
     private long sweptAt;
@@ -76,8 +83,9 @@ public final class Links {
 
     /** Does the same with another greeting than the usual one. */
     public Link dial(String address, int node, Hello greeting) {
+        boolean wasSilent = loop.nowMicros() < Objects.requireNonNullElse(silentUntil.remove(address), Long.MIN_VALUE);
         return start(
-                new Link(this, address, true, node, greeting, link -> new Prober(link, this)),
+                new Link(this, address, true, node, greeting, link -> new Prober(link, this, wasSilent)),
                 listener -> network.connect(address, listener));
     }
 
@@ -192,6 +200,11 @@ public final class Links {
     /** Tests every link now. If this process is the one that is cut off, it need not find that out link by link. */
     void checkAll() {
         open.forEach(Link::check);
+    }
+
+    void onSilent(String address) {
+        silentUntil.values().removeIf(until -> until < loop.nowMicros());
+        silentUntil.put(address, loop.nowMicros() + SILENCE_MICROS);
     }
 
     void onWrongDoubt() {

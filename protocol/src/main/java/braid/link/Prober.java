@@ -39,6 +39,9 @@ final class Prober implements Liveness {
     private final Links links;
     private final AnswerTimeout.Peak roundTrips = new AnswerTimeout.Peak();
 
+    /** Whether the last link to this address was given up, and this one has yet to be greeted. Doubting it sends no work elsewhere. */
+    private boolean wasSilent;
+
     /** The greeting is the first echo. */
     private boolean asking = true;
 
@@ -75,7 +78,8 @@ final class Prober implements Liveness {
     /** How many echoes in a row were late while the link was full. One may be a pause of the other end. */
     private int lateAndFull;
 
-    Prober(Link link, Links links) {
+    Prober(Link link, Links links, boolean wasSilent) {
+        this.wasSilent = wasSilent;
         this.link = link;
         this.links = links;
         this.askedAt = links.loop.nowMicros();
@@ -104,9 +108,10 @@ final class Prober implements Liveness {
         } else if (message instanceof Ping ping && sweepsSinceSent - ping.silentSweeps() >= ECHO_SWEEPS) {
             check(); // The ping has been long on its way.
         } else if (asking && message instanceof Hello) {
-            if (doubted) {
-                links.spell.holdStill();
+            if (doubted || wasSilent) {
+                links.spell.holdStill(); // A node that is late, or just back, has a backlog.
             }
+            wasSilent = false;
             onAnswered();
         } else if (asking && message instanceof EchoReply reply) {
             long micros = links.loop.nowMicros() - askedAt;
@@ -261,6 +266,6 @@ final class Prober implements Liveness {
 
     /** A node that has answered since the spell began was not hit by its fault, and is about to get the backlog. */
     private boolean mayDoubtEarly() {
-        return links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
+        return wasSilent || links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
     }
 }
