@@ -80,7 +80,8 @@ public final class SlowCheck {
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
         context.counters().add("jams_total", context.peers()::jams);
-        context.counters().add("trouble_seconds_total", () -> context.peers().links().troubleMicros() / 1_000_000);
+        context.counters()
+                .add("trouble_seconds_total", () -> context.peers().links().troubleMicros() / 1_000_000);
         context.peers().onJam(this::markIfJammed);
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }

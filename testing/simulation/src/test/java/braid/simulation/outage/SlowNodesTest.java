@@ -161,7 +161,9 @@ final class SlowNodesTest extends Story {
         assertThat(avoided()).hasSize(2);
 
         pass(12);
-        assertThat(avoided()).containsExactlyInAnyOrderElementsOf(slow.stream().map(SimNode::id).toList());
+        assertThat(avoided())
+                .containsExactlyInAnyOrderElementsOf(
+                        slow.stream().map(SimNode::id).toList());
     }
 
     @Test
