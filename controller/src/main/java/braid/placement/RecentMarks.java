@@ -13,7 +13,7 @@ import java.util.Map;
 final class RecentMarks {
     private static final long RECENT_MICROS = 15_000_000;
     private static final int LEAST_ROOM = 2;
-    private static final int NODES_FOR_A_MARK = 24;
+    private static final int NODES_FOR_EACH = 24;
 
     private final Loop loop;
     private final Catalog catalog;
@@ -30,7 +30,7 @@ final class RecentMarks {
         long recent = markedAt.values().stream()
                 .filter(at -> loop.nowMicros() - at < RECENT_MICROS)
                 .count();
-        return recent < Math.max(LEAST_ROOM, catalog.nodes() / NODES_FOR_A_MARK);
+        return recent < Math.max(LEAST_ROOM, catalog.nodes() / NODES_FOR_EACH);
     }
 
     private void update() {
