@@ -106,7 +106,7 @@ final class PageDispatcher {
     }
 
     private boolean isFull() {
-        return false;
+        return context.tickMicros() >= 2 * Gather.SCARCE_FROM_MICROS;
     }
 
     private void pumpDue() {

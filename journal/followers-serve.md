@@ -1,0 +1,3 @@
+# Followers that serve
+
+This entry is being written.
