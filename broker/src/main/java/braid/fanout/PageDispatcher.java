@@ -35,7 +35,7 @@ final class PageDispatcher {
 
     PageDispatcher(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, this::pumpDue);
+        this.gather = context.newGather(this::pumpDue);
         context.counters().add("delivered_changes_total", () -> deliveredChanges);
         context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }

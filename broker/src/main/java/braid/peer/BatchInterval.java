@@ -1,5 +1,8 @@
 package braid.peer;
 
+import braid.link.LinkProtocol.Load;
+import java.util.List;
+
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
  * that leaves room for rounds that come late: where they are all the work, a loop may be 75% busy and a machine 50%, or 60% with one node. The less of its work
@@ -9,12 +12,26 @@ package braid.peer;
  * moves those limits. See journal/measured-tick.md.
  *
  * <p>A thread that is kept from its core looks idle. That shows in the commits instead, so leaders also want a tick for those. See journal/withheld-cores.md.
+ *
+ * <p>Among many machines some are always slow. They do not set the tick, but keep a longer pace of their own. See journal/own-pace.md.
  */
 final class BatchInterval {
     /** With less, several leaders would seldom propose within one tick, and mergers would have to ask them to close. */
     private static final long SHORTEST_MICROS = 2_000;
 
-    private static final long LONGEST_MICROS = 20_000;
+    private static final long LONGEST_MICROS = 40_000;
+
+    /** No commit, however slow, asks for more. */
+    private static final long LONGEST_FOR_COMMITS_MICROS = 20_000;
+
+    /** Of so many busy nodes, one may need more than the tick. */
+    private static final int NODES_FOR_A_SLOW_ONE = 8;
+
+    /** A node that needs more ticks than this gets too many messages, however few it sends. */
+    private static final int MOST_TICKS_IN_A_PACE = 4;
+
+    /** From here on a node skips rounds. That costs all its changes time, so it keeps less room than the tick does. */
+    private static final double FULL_AT = 0.85;
 
     /** One write to a socket, and waking its reader. */
     static final long MESSAGE_MICROS = 25;
@@ -80,10 +97,35 @@ final class BatchInterval {
         return busy * Math.min(1 + room * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
     }
 
+    /** Returns the next pace of a node that was so busy at the present one. It counts once it {@linkplain #isLonger is longer} than the tick. */
+    static double pace(double present, double busy, double roundsPart) {
+        double load = busy * Math.min(1 / FULL_AT, LEAST_PART_OF_WORK * roundsPart);
+        return Math.min(LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
+    }
+
+    /** Returns the tick for some nodes and branches: the longest that any needs, but for the neediest few nodes. */
+    static long common(List<Load> loads) {
+        long least = loads.stream()
+                .mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE))
+                .max()
+                .orElse(0);
+        long[] needs = loads.stream()
+                .filter(load -> !isOfBranch(load) && load.tickMicros() > 0)
+                .mapToLong(Load::tickMicros)
+                .sorted()
+                .toArray();
+        return needs.length == 0 ? least : Math.max(least, needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE]);
+    }
+
+    /** A branch's head has left out its slow nodes already. */
+    private static boolean isOfBranch(Load load) {
+        return load.leaders() > 1;
+    }
+
     /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */
     static double wantedFor(CommitTimes.Median commit, long roundMicros) {
         long forDelay = Math.min(DELAYS_IN_A_TICK * commit.delayMicros(), LEAST_PART_OF_A_CORE * roundMicros);
-        return Math.min(LONGEST_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
+        return Math.min(LONGEST_FOR_COMMITS_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
     /** Returns how busy the cores of a node count as, if it has its machine to itself. Its few threads seldom want them at once, so it may fill them. */
@@ -91,9 +133,9 @@ final class BatchInterval {
         return MACHINE_FULL_AT * coresBusy;
     }
 
-    /** Returns the least tick for a machine with so many replicas, however light the load. Only hundreds of shards pass the longest. */
+    /** Returns the least tick for a machine with so many replicas, however light the load. */
     static long reserve(double replicas, boolean cold) {
-        double warm = Math.min(2 * LONGEST_MICROS, replicas * RESERVE_MICROS_A_REPLICA);
+        double warm = Math.min(LONGEST_MICROS, replicas * RESERVE_MICROS_A_REPLICA);
         return inSteps(cold ? Math.max(warm, COLD_MICROS) : warm);
     }
 
@@ -108,9 +150,13 @@ final class BatchInterval {
 
     /** Returns the next tick. Senders are out of step for a moment after a change, so a small difference is ignored. */
     static long next(long present, long needed) {
-        boolean differs = needed > present + present / 8 || needed < present - present / 5;
+        boolean differs = isLonger(needed, present) || needed < present - present / 5;
         long suiting = inSteps((double) needed);
         return differs || suiting >= LONGEST_MICROS ? suiting : present;
+    }
+
+    static boolean isLonger(long micros, long tick) {
+        return micros > tick + tick / 8;
     }
 
     private static long inSteps(double micros) {

@@ -5,6 +5,7 @@ import braid.config.NodeConfig;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.link.Dispatcher;
+import braid.link.Gather;
 import braid.link.TickClock;
 import braid.model.Feed;
 import braid.model.View;
@@ -77,6 +78,11 @@ public record NodeContext(
     /** Returns how long busy senders batch. */
     public long tickMicros() {
         return rounds.tickMicros();
+    }
+
+    /** Returns the timing of a stage that works in rounds, at this node's own pace. */
+    public Gather newGather(Runnable flush) {
+        return new Gather(loop(), rounds::tickMicros, rounds::paceMicros, flush);
     }
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */

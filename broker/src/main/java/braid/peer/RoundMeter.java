@@ -8,7 +8,9 @@ import braid.link.LinkProtocol.Time;
 import braid.link.Links;
 import braid.link.TickClock;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Adds up the load of this node and of those that follow its {@link TickClock}. The result goes up with each reading of the beat,
@@ -59,6 +61,12 @@ public final class RoundMeter {
         return beat.tickMicros() > 0 ? beat.tickMicros() : need.reserveMicros();
     }
 
+    /** Returns how far apart this node's own rounds are. It is longer than the tick only while the node is full. */
+    public long paceMicros() {
+        long tick = tickMicros();
+        return BatchInterval.isLonger(need.paceMicros(), tick) ? need.paceMicros() : tick;
+    }
+
     /** Returns how many proxies each level of the routing tree uses. */
     public int proxies() {
         return beat.proxies() > 0 ? beat.proxies() : ProxyCount.atFirst(catalog.nodes());
@@ -99,7 +107,10 @@ public final class RoundMeter {
     public Load load() {
         long since = host.loop().nowMicros() - REPORTS_LAST_MICROS;
         reports.values().removeIf(report -> report.heardAt < since);
-        return reports.values().stream().map(Report::load).reduce(own, Load::plus);
+        List<Load> loads = Stream.concat(Stream.of(own), reports.values().stream().map(Report::load))
+                .toList();
+        Load sum = loads.stream().reduce(Load.NONE, Load::plus);
+        return new Load(BatchInterval.common(loads), sum.proxyMicros(), sum.leaders(), sum.leadersTickMicros());
     }
 
     /** Returns what the whole cluster should take up, if this node is at the top. Without changes the tick stays, for when they resume. */

@@ -7,7 +7,7 @@ import braid.host.Host.MachineLoad;
 import braid.link.LinkProtocol.Load;
 import braid.link.Links;
 
-/** Measures this node's work, and works out which tick it needs by the rule of {@link BatchInterval}. */
+/** Measures this node's work, and works out which tick it needs, and its own pace, by the rule of {@link BatchInterval}. */
 final class TickNeed {
     /** A process counts as cold for its first periods of work. */
     private static final int COLD_PERIODS = 12;
@@ -33,6 +33,7 @@ final class TickNeed {
     private long entries;
     private long batches;
     private double average;
+    private double pace;
 
     /** The tick wanted for commits, or 0 if this is no busy leader. */
     private double averageForCommits;
@@ -65,8 +66,13 @@ final class TickNeed {
 
     /** Returns this node's load, in which it needs no tick if it has had no changes to handle. */
     Load load(long proxyMicros) {
-        long tick = hasWork ? Math.max((long) average, reserveMicros()) : 0;
+        long tick = hasWork ? Math.max((long) Math.max(average, pace), reserveMicros()) : 0;
         return new Load(tick, proxyMicros, averageForCommits > 0 ? 1 : 0, (long) averageForCommits);
+    }
+
+    /** Returns how far apart this node's rounds must be, however short the tick. */
+    long paceMicros() {
+        return (long) pace;
     }
 
     long reserveMicros() {
@@ -96,6 +102,10 @@ final class TickNeed {
             loop = used.loopMicros() > 0 ? loop : forRounds; // Where no time is measured, the price stands for it.
             double cores = Math.max(loop, perCore * host.cores());
             double busy = coresBusy(perCore, cores);
+            // A shared machine is as full for all its nodes, so that is left to the tick.
+            double own = nodesOfMachine > 1 ? loop : Math.max(loop, busy);
+            pace = BatchInterval.pace(Math.max(tick, pace), own, forRounds / cores);
+            busy = nodesOfMachine > 1 ? busy : BatchInterval.busyIfAlone(busy);
             if (coldPeriodsLeft > 0) { // The compilers need as much again.
                 loop *= 2;
                 busy *= 2;
@@ -104,6 +114,7 @@ final class TickNeed {
                     average > 0 ? average : tick, BatchInterval.needed(tick, loop, busy, forRounds / cores), tick);
         } else {
             average = 0;
+            pace = 0;
         }
         CommitTimes.Median commit = commits.takeMedian();
         averageForCommits = hasRounds && commit != null
@@ -123,9 +134,7 @@ final class TickNeed {
         }
         double busy = Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
         double withheld = Math.max(0, machine.withheldCores()) / machine.cores();
-        return nodesOfMachine > 1
-                ? Math.max(perCore, busy)
-                : BatchInterval.busyIfAlone(Math.max(perCore + withheld, busy));
+        return Math.max(nodesOfMachine > 1 ? perCore : perCore + withheld, busy);
     }
 
     /** Returns how many nodes have this one's host name. */

@@ -77,7 +77,7 @@ public final class Proxy {
         this.router = router;
         this.shards = shards;
         this.news = new ShardNews(context.loop(), context.catalog());
-        this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
+        this.forwarding = context.newGather(this::forward);
         this.timetable = new Pacer(context.loop(), context.beat()::micros, this::forwardToLeaders);
         this.senders = new Senders(context);
         this.detourStop = new DetourStop(context.loop());

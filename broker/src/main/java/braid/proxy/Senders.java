@@ -20,10 +20,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class Senders {
     private static final long FORGET_SESSIONS_MICROS = 30_000_000;
 
-    /** When in a tick answers leave: for writers just before their next batches, and for proxies in time for that. */
-    private static final int TO_WRITERS_PERCENT = 90;
-
-    private static final int TO_PROXIES_PERCENT = 50;
+    /**
+     * Answers leave in mid-tick, or for writers as late as this before their next batches. Any later, and those would wait for the threads
+     * that write and read the answers.
+     */
+    private static final long TO_WRITERS_AHEAD_MICROS = 2_000;
 
     private final NodeContext context;
     private final Pacer pacer;
@@ -65,7 +66,8 @@ final class Senders {
             }
         }
         long tick = context.tickMicros();
-        pacer.setTick(tick, tick * (level == WRITERS_LEVEL ? TO_WRITERS_PERCENT : TO_PROXIES_PERCENT) / 100);
+        long ahead = level == WRITERS_LEVEL ? Math.min(tick / 2, TO_WRITERS_AHEAD_MICROS) : tick / 2;
+        pacer.setTick(Math.max(1, context.rounds().paceMicros() / tick) * tick, -ahead);
     }
 
     void answer(Ack ack) {

@@ -21,7 +21,8 @@ class GatherTest {
     private final StringBuilder batch = new StringBuilder();
     private final List<String> batches = new ArrayList<>();
     private long tick = TICK;
-    private final Gather gather = new Gather(loop, () -> tick, () -> {
+    private long pace;
+    private final Gather gather = new Gather(loop, () -> tick, () -> pace, () -> {
         batches.add(batch.toString());
         batch.setLength(0);
     });
@@ -105,6 +106,36 @@ class GatherTest {
         world.runFor(2 * TICK);
         assertThat(batches).hasSizeLessThan(30);
         assertThat(String.join("", batches)).hasSize(1_000);
+    }
+
+    @Test
+    void aFullNodeLetsWholeRoundsGoAtItsPaceAndEachAsSoonAsItIsComplete() {
+        makeRegular("abc");
+        pace = tick * 5 / 2;
+        int prompt = 0;
+        for (int round = 0; round < 100; round++) {
+            int before = batches.size();
+            hear("ab", 500);
+            hear("c", 10);
+            prompt += batches.size() - before;
+            world.runFor(tick - 510);
+        }
+        assertThat(prompt).isEqualTo(batches.size()).isBetween(40, 41);
+        assertThat(batches).allMatch(each -> each.matches("(abc){1,3}"));
+    }
+
+    @Test
+    void atAFullNodeAStragglerWaitsForTheNextTurnAndNothingIsLeftIfNoRoundFollows() {
+        makeRegular("abc");
+        pace = 2 * tick;
+        hear("ab", tick / 3);
+        hear("c", tick - tick / 3);
+        assertThat(batches).containsExactly("ab");
+        hear("abc", tick);
+        hear("abc", tick);
+        assertThat(batches).containsExactly("ab", "cabc");
+        world.runFor(2 * tick);
+        assertThat(batches).containsExactly("ab", "cabc", "abc");
     }
 
     private void makeRegular(String sources) {

@@ -109,8 +109,35 @@ class BatchIntervalTest {
     }
 
     @Test
-    void onlyHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
-        assertThat(needed(20_000, 1, 1, 1)).isEqualTo(20_000);
+    void theNeediestEighthOfTheNodesDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
+        assertThat(common(2, 1, 12_000)).isEqualTo(12_000);
+        assertThat(common(42, 6, 12_000)).isEqualTo(4_000);
+        assertThat(common(41, 7, 12_000)).isEqualTo(12_000);
+        assertThat(common(47, 1, 40_000)).isEqualTo(10_000);
+    }
+
+    @Test
+    void idleNodesHaveNoSayAndABranchIsNeverLeftOut() {
+        List<Load> loads = new ArrayList<>(Collections.nCopies(45, Load.NONE));
+        assertThat(BatchInterval.common(loads)).isZero();
+        loads.add(new Load(6_000, 0, 1, 0));
+        assertThat(BatchInterval.common(loads)).isEqualTo(6_000);
+        loads.addAll(Collections.nCopies(45, new Load(4_000, 0, 0, 0)));
+        loads.add(new Load(9_000, 0, 24, 0));
+        assertThat(BatchInterval.common(loads)).isEqualTo(9_000);
+    }
+
+    @Test
+    void aFullNodeSkipsJustEnoughRoundsAndOnlyIfTheyAreWhatFillsIt() {
+        assertThat(paceAtRest(0.3, 2_000)).isEqualTo(4_000);
+        assertThat(paceAtRest(0.35, 5_000)).isCloseTo(10_000, within(100.0));
+        assertThat(paceAtRest(0, 17_000)).isCloseTo(20_000, within(100.0));
+        assertThat(paceAtRest(1, 100)).isEqualTo(4_000);
+    }
+
+    @Test
+    void onlyFullNodesAndHundredsOfShardsOnAMachineLengthenItBeyondTwentyMilliseconds() {
+        assertThat(needed(30_000, 1, 1, 1)).isEqualTo(40_000);
         assertThat(wantedFor(new Median(1_000_000, 900_000), 1_000_000)).isEqualTo(20_000);
         assertThat(reserve(6, false)).isEqualTo(2_000);
         assertThat(reserve(6, true)).isEqualTo(14_000);
@@ -122,7 +149,7 @@ class BatchIntervalTest {
 
     @Test
     void aLoadThatNeedsTheLongestTickGetsIt() {
-        assertThat(next(18_000, 20_000)).isEqualTo(20_000);
+        assertThat(next(38_000, 40_000)).isEqualTo(40_000);
     }
 
     @Test
@@ -134,5 +161,20 @@ class BatchIntervalTest {
             List<Long> ticks = node.run(240, random.nextDouble(), round, round * (0.3 + 2.7 * random.nextDouble()));
             assertThat(ticks.subList(120, 240)).as("run %d: %s", run, ticks).containsOnly(node.tick);
         }
+    }
+
+    private static long common(int usual, int slow, long slowNeed) {
+        List<Load> loads = new ArrayList<>(Collections.nCopies(usual, new Load(4_000, 0, 0, 0)));
+        loads.addAll(Collections.nCopies(slow, new Load(slowNeed, 0, 1, 0)));
+        return BatchInterval.common(loads);
+    }
+
+    private static double paceAtRest(double otherWork, double roundMicros) {
+        double pace = 4_000;
+        for (int period = 0; period < 100; period++) {
+            double busy = Math.min(1, otherWork + roundMicros / pace);
+            pace = Math.max(4_000, BatchInterval.pace(pace, busy, roundMicros / pace / busy));
+        }
+        return pace;
     }
 }

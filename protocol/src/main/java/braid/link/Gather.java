@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Stragglers get further batches, as far as a budget allows. Each batch costs all later stages a round. At a long tick that costs more than
  * waiting does, so a round then waits for nearly as many sources as the fullest of the last ones had. See journal/withheld-cores.md.
+ *
+ * <p>A node that is full has a <em>pace</em> that is longer than the tick. It then lets only some rounds go, and the others and all stragglers
+ * wait for the next of those. See journal/own-pace.md.
  */
 public final class Gather {
     /** A tick of this length or more shows that cores are short. */
@@ -41,6 +44,7 @@ public final class Gather {
 
     private final Loop loop;
     private final LongSupplier tickMicros;
+    private final LongSupplier paceMicros;
     private final Runnable flush;
     private final Runnable onTimer = this::onTimer;
     private final Runnable run = this::run;
@@ -57,15 +61,22 @@ public final class Gather {
     private int all;
 
     private long budgetFrom = Long.MIN_VALUE / 2;
+
+    /** At the node's pace, the next round to go is the one nearest to this time. */
+    private long nextTurn = Long.MIN_VALUE / 2;
+
+    private boolean isPaced;
+    private boolean isRoundSkipped;
     private Loop.@Nullable Timer timer;
     private long timerAt;
     private long openedAt;
     private long dueAt;
     private boolean flushing;
 
-    public Gather(Loop loop, LongSupplier tickMicros, Runnable flush) {
+    public Gather(Loop loop, LongSupplier tickMicros, LongSupplier paceMicros, Runnable flush) {
         this.loop = loop;
         this.tickMicros = tickMicros;
+        this.paceMicros = paceMicros;
         this.flush = flush;
     }
 
@@ -78,6 +89,11 @@ public final class Gather {
         }
         heard.add(from);
         if (flushing) {
+            return;
+        }
+        if (awaitsTurn()) {
+            dueAt = Math.max(nextTurn, roundBegan + tick / 2) + tick; // In case no round follows.
+            flushWhenDue(now);
             return;
         }
         openedAt = timer == null ? now : openedAt;
@@ -95,9 +111,9 @@ public final class Gather {
         }
     }
 
-    /** Returns whether this round and the last ones have each had one source. */
+    /** Returns whether this round and the last ones have each had one source, whose pace this node can keep. */
     public boolean hasOneSource() {
-        return all == 1 && heard.size() == 1;
+        return all == 1 && heard.size() == 1 && !isPaced;
     }
 
     /** Returns whether a batch is about to go anyway. */
@@ -105,7 +121,20 @@ public final class Gather {
         return flushing || timer != null;
     }
 
+    private boolean awaitsTurn() {
+        return isRoundSkipped || (isPaced && roundHasFlushed);
+    }
+
     private void beginRound(long now, long tick) {
+        if (awaitsTurn()) {
+            cancelTimer(); // What has waited for its turn goes with this round.
+        }
+        long pace = paceMicros.getAsLong();
+        isPaced = pace > tick;
+        isRoundSkipped = isPaced && now + tick / 2 < nextTurn;
+        if (!isRoundSkipped) {
+            nextTurn = isPaced ? Math.max(nextTurn, now - tick / 2) + pace : now;
+        }
         roundsSinceLull = now - roundBegan >= 2 * tick ? 0 : roundsSinceLull + 1;
         if (roundsSinceLull <= 1) {
             Arrays.fill(counts, roundsSinceLull == 0 ? 0 : heard.size());

@@ -244,7 +244,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     /**
      * What some nodes have to do.
      *
-     * @param tickMicros the longest tick that any of them needs, or 0 if none has changes to handle
+     * @param tickMicros the tick that they need, or 0 if none has changes to handle
      * @param proxyMicros how long they take in a second to pass on what writers send them
      * @param leaders how many of them are busy leaders
      * @param leadersTickMicros the sum of the ticks that those want for their commits

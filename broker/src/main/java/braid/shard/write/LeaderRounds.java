@@ -51,7 +51,7 @@ public final class LeaderRounds {
         this.clock = new StampClock(context);
         this.formats = new BlockFormats(context.loop(), context.config().tuning(), context::tickMicros);
         this.gate = WriteGate.of(context);
-        this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
+        this.gather = context.newGather(this::flush);
     }
 
     /** Flushes a proposer along with what the other proxies bring. */
