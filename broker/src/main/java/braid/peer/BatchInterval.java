@@ -114,7 +114,9 @@ final class BatchInterval {
                 .mapToLong(Load::tickMicros)
                 .sorted()
                 .toArray();
-        return needs.length == 0 ? least : Math.max(least, needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE]);
+        return needs.length == 0
+                ? least
+                : Math.max(least, needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE]);
     }
 
     /** A branch's head has left out its slow nodes already. */

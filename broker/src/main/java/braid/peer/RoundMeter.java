@@ -107,7 +107,8 @@ public final class RoundMeter {
     public Load load() {
         long since = host.loop().nowMicros() - REPORTS_LAST_MICROS;
         reports.values().removeIf(report -> report.heardAt < since);
-        List<Load> loads = Stream.concat(Stream.of(own), reports.values().stream().map(Report::load))
+        List<Load> loads = Stream.concat(
+                        Stream.of(own), reports.values().stream().map(Report::load))
                 .toList();
         Load sum = loads.stream().reduce(Load.NONE, Load::plus);
         return new Load(BatchInterval.common(loads), sum.proxyMicros(), sum.leaders(), sum.leadersTickMicros());
