@@ -104,7 +104,7 @@ final class TickNeed {
             double busy = coresBusy(perCore, cores);
             // A shared machine is as full for all its nodes, so that is left to the tick.
             double own = nodesOfMachine > 1 ? loop : Math.max(loop, busy);
-            pace = BatchInterval.pace(Math.max(tick, pace), own, forRounds / cores);
+            pace = BatchInterval.pace(Math.max((double) tick, pace), own, forRounds / cores);
             busy = nodesOfMachine > 1 ? busy : BatchInterval.busyIfAlone(busy);
             if (coldPeriodsLeft > 0) { // The compilers need as much again.
                 loop *= 2;
