@@ -9,8 +9,11 @@ import braid.model.ErrorCode;
 import braid.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -26,6 +29,9 @@ public final class Links {
     /** Going through every open call is too much for each sweep. */
     private static final int EXPIRY_SWEEPS = 4;
 
+    /** An address that has fallen silent is expected to stay so for this long. */
+    private static final long SILENCE_MICROS = 1_000_000;
+
     final Loop loop;
     final Dispatcher dispatcher;
     BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
@@ -33,12 +39,14 @@ public final class Links {
     BiPredicate<Link, Message> isUnwanted = (link, message) -> false;
     Supplier<@Nullable Message> preface = () -> null;
     final AnswerTimeout patience = new AnswerTimeout();
-    final Jams jams = new Jams();
+    final Spell spell = new Spell();
+    final Jams jams = new Jams(spell);
     final Traffic traffic = new Traffic();
     private final Network network;
     private Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
     private final List<BiConsumer<Link, Hello>> greetingChecks = new ArrayList<>();
+    private final Map<String, Long> silentUntil = new HashMap<>();
     private Loop.Timer sweeper = () -> {};
     private long sweeps;
     private long sweptAt;
@@ -75,8 +83,9 @@ public final class Links {
 
     /** Does the same with another greeting than the usual one. */
     public Link dial(String address, int node, Hello greeting) {
+        boolean wasSilent = loop.nowMicros() < Objects.requireNonNullElse(silentUntil.remove(address), Long.MIN_VALUE);
         return start(
-                new Link(this, address, true, node, greeting, link -> new Prober(link, this)),
+                new Link(this, address, true, node, greeting, link -> new Prober(link, this, wasSilent)),
                 listener -> network.connect(address, listener));
     }
 
@@ -158,6 +167,16 @@ public final class Links {
         return wrongDoubts;
     }
 
+    /** Returns for how long this process has been in {@linkplain Spell spells} of trouble, and so slow to doubt. */
+    public long troubleMicros() {
+        return spell.totalMicros();
+    }
+
+    /** Returns by how much this process's own timers have been late of late. */
+    public long ownStallMicros() {
+        return patience.ownStallMicros();
+    }
+
     public void close() {
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }
@@ -183,6 +202,11 @@ public final class Links {
         open.forEach(Link::check);
     }
 
+    void onSilent(String address) {
+        silentUntil.values().removeIf(until -> until < loop.nowMicros());
+        silentUntil.put(address, loop.nowMicros() + SILENCE_MICROS);
+    }
+
     void onWrongDoubt() {
         wrongDoubts++;
     }
@@ -190,7 +214,7 @@ public final class Links {
     private void sweep() {
         long now = loop.nowMicros();
         patience.onSweep(now - sweptAt);
-        jams.onSweep(patience.lateMicros());
+        spell.onSweep(patience.lateMicros());
         traffic.startSweep();
         sweptAt = now;
         List<Link> all = List.copyOf(open);
