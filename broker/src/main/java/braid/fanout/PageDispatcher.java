@@ -39,7 +39,7 @@ final class PageDispatcher {
 
     PageDispatcher(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, this::pumpDue);
+        this.gather = context.newGather(this::pumpDue);
         context.counters().add("delivered_changes_total", () -> deliveredChanges);
         context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }
@@ -106,7 +106,8 @@ final class PageDispatcher {
     }
 
     private boolean isFull() {
-        return context.tickMicros() >= 2 * Gather.SCARCE_FROM_MICROS;
+        long pace = context.rounds().paceMicros();
+        return pace > context.tickMicros() || pace >= 2 * Gather.SCARCE_FROM_MICROS;
     }
 
     private void pumpDue() {
