@@ -101,7 +101,8 @@ public final class Shard implements StateMachine {
     private long bytesSinceCheckpoint;
     private boolean writtenSinceSeal;
     private long stampToClose = Stamps.NONE;
-    private long ledTerm;
+    private long mostGathered;
+ private long ledTerm;
     /** The term in which the observers take this replica for the leader, or 0. */
     private long servedTerm;
 
@@ -370,8 +371,8 @@ public final class Shard implements StateMachine {
         return sessions.lastNumberOf(Batch.permanentSession(intake));
     }
 
-    /** Throws if the shard should take no more writes for now. */
-    void requireRoom() {
+    /** Throws if the shard should take no writes for now. That holds for all batches of one message. */
+ void requireSound() {
         if (awaitsIntakes) {
             throw awaitingIntakes();
         }
@@ -386,13 +387,18 @@ public final class Shard implements StateMachine {
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
         }
         long most = Math.max(LEAST_BACKLOG_BYTES, context.host().heapBytes() / BACKLOG_PART_OF_HEAP);
-        if (replica.unappliedBytes() + proposer.gatheredBytes() > HeapShare.WRITES_UNDER_WAY.of(context.host(), most)) {
+        mostGathered = HeapShare.WRITES_UNDER_WAY.of(context.host(), most) - replica.unappliedBytes();
+    }
+
+    /** Throws if it has gathered too much since it was {@linkplain #requireSound found sound}. */
+    void requireRoom() {
+        if (proposer.gatheredBytes() > mostGathered) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + id() + " is behind with its writes.");
         }
     }
 
-    void write(Link proxy, Batch batch) {
-        proposer.add(proxy, batch);
+    Proposer.Arrival arrivalFrom(Link proxy) {
+ return proposer.arrivalFrom(proxy);
     }
 
     /** Returns the stamp of the last entry that a saved checkpoint has taken the place of. */

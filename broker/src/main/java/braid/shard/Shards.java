@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.shard.write.Proposer;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -308,15 +309,22 @@ public final class Shards {
     /** Takes a proxy's batches for the next entries of their shards. */
     public void write(Link proxy, List<Batch> batches) {
         long written = writtenPartitions();
+        Shard shard = null;
+        Proposer.Arrival arrival = null;
         for (Batch batch : batches) {
             try {
-                Shard shard = led(batch.shard());
-                requireRoom(shard, batch.changes().length());
+                if (shard == null || arrival == null || shard.id() != batch.shard()) { // A proxy sends each shard's together.
+                    arrival = null;
+                    shard = led(batch.shard());
+                    requireSound(shard);
+                    arrival = shard.arrivalFrom(proxy);
+                }
+                takeRoom(shard, batch.changes().length());
                 BatchValidator.requireSize(batch);
                 if (!shard.span().hasEnded()) {
                     partitionHeap.require(shard, batch, written);
                 }
-                shard.write(proxy, batch);
+                arrival.add(batch);
             } catch (BraidException refusal) {
                 leading.answer(proxy, Ack.refusing(batch, refusal));
             }
@@ -337,11 +345,8 @@ public final class Shards {
 
     /** Throws if a shard that this node leads should not take so many bytes of changes just now. */
     public void requireRoom(Shard shard, int bytes) {
-        if (shard.span().hasEnded()) {
-            return; // It only answers.
-        }
-        requireDiskSpace(shard, bytes);
-        shard.requireRoom();
+        requireSound(shard);
+        takeRoom(shard, bytes);
     }
 
     public DiskSpace diskSpace() {
@@ -367,7 +372,10 @@ public final class Shards {
     }
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */
-    private void requireDiskSpace(Shard shard, int bytes) {
+    private void requireSound(Shard shard) {
+        if (shard.span().hasEnded()) {
+            return; // It only answers.
+        }
         BraidException full = lackOfRoom(shard);
         if (full != null) {
             throw full;
@@ -375,9 +383,17 @@ public final class Shards {
         if (replicas.isDiskFull()) {
             throw leading.notLeader(shard.id());
         }
+        shard.requireSound();
+    }
+
+    private void takeRoom(Shard shard, int bytes) {
+        if (shard.span().hasEnded()) {
+            return;
+        }
         if (!diskSpace.admit(bytes)) {
             throw new BraidException(ErrorCode.OVERLOADED, "The disk of node " + context.self() + " is nearly full.");
         }
+        shard.requireRoom();
     }
 
     private void holdOrRelease() {

@@ -52,11 +52,9 @@ public record NumbersFile(String name, int count) {
         return true;
     }
 
-    /** Writes over an existing file without a sync, so a power cut may leave the numbers from before. */
-    public void overwrite(Disk disk, long... numbers) throws IOException {
-        try (Disk.File file = disk.open(name)) {
-            file.write(0, encode(numbers));
-        }
+    /** Writes over the file, which the caller has opened, without a sync. So a power cut may leave the numbers from before. */
+    public void overwrite(Disk.File file, long... numbers) throws IOException {
+        file.write(0, encode(numbers));
     }
 
     /** Makes durable what {@link #overwrite} has written, if the file can be opened. */
@@ -78,7 +76,7 @@ public record NumbersFile(String name, int count) {
     }
 
     private static Bytes encode(long[] numbers) {
-        ByteWriter out = new ByteWriter();
+        ByteWriter out = new ByteWriter(numbers.length * Long.BYTES + Integer.BYTES);
         for (long number : numbers) {
             out.writeFixed(number, Long.BYTES);
         }

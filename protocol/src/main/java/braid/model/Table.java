@@ -231,6 +231,17 @@ public record Table(
         return Integer.toUnsignedLong(HASH.hash(bytes.array(), bytes.offset(), length, 0));
     }
 
+    private static int lengthThrough(byte mark, Bytes key) {
+        byte[] array = key.array();
+        int end = key.offset() + key.length();
+        for (int at = key.offset(); at < end; at++) {
+            if (array[at] == mark) {
+                return at + 1 - key.offset();
+            }
+        }
+        return key.length();
+    }
+
     private long slots() {
         return shards * SLOTS_PER_SHARD;
     }
@@ -242,6 +253,9 @@ public record Table(
     private int hashedLength(Bytes key) {
         if (delimiter.isEmpty()) {
             return key.length();
+        }
+        if (delimiter.length() == 1 && delimiter.charAt(0) < 0x80) { // The usual case, for every change.
+            return lengthThrough((byte) delimiter.charAt(0), key);
         }
         byte[] mark = delimiter.getBytes(UTF_8);
         for (int at = 0; at + mark.length <= key.length(); at++) {

@@ -179,8 +179,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSized(batch.changes);
                 out.writeByte(batch.sparse ? 1 : 0);
                 out.writeSigned(batch.recoveries);
-                out.writeSized(Bytes.utf8(batch.token));
-                Records.writeNullable(out, LeaderTime.class, batch.deadline);
+                out.writeSized(batch.token.isEmpty() ? Bytes.EMPTY : Bytes.utf8(batch.token));
+ LeaderTime.writeNullable(out, batch.deadline);
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
                 Records.writeNullable(out, Span.class, batch.span);
@@ -199,7 +199,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readByte() != 0,
                         in.hasRemaining() ? in.readInt() : 0,
                         in.hasRemaining() ? in.readSized().text() : "",
-                        in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
+ in.hasRemaining() ? LeaderTime.readNullable(in) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
                         in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
                         in.hasRemaining() ? Records.readNullable(in, Span.class) : null,
@@ -419,7 +419,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(ack.stamp);
                 out.writeLongs(ack.sequences);
                 Records.writeNullable(out, Failure.class, ack.failure);
-                Records.writeNullable(out, LeaderTime.class, ack.time);
+                LeaderTime.writeNullable(out, ack.time);
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
                 out.writeSigned(ack.offsetBase);
@@ -435,7 +435,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readLongs(),
                         Records.readNullable(in, Failure.class),
-                        Records.readNullable(in, LeaderTime.class),
+                        LeaderTime.readNullable(in),
                         in.readSigned(),
                         in.readInt(),
                         in.readSigned(),
@@ -445,6 +445,12 @@ public final class WriteProtocol implements Vocabulary.Protocol {
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
             this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0, NO_BASES);
+        }
+
+        /** Returns the answer to a batch that has just been saved at a point. */
+        public static Ack saving(Batch batch, long[] sequences, LeaderTime now, LogPoint point, long leadMillis) {
+            return new Ack(
+                    batch.shard, batch.session, batch.number, point.stamp(), sequences, null, now, leadMillis, point.epoch(), 0, NO_BASES);
         }
 
         public Ack at(LeaderTime now) {

@@ -5,7 +5,9 @@ public final class ByteReader {
     /** About what a small object takes, such as an element of a list. */
     static final int OBJECT_BYTES = 64;
 
-    private final byte[] array;
+    private static final long[] NO_LONGS = {};
+
+ private final byte[] array;
     private int position;
     private int limit;
     private long decodedBytes;
@@ -73,10 +75,13 @@ public final class ByteReader {
 
     public long readVarint() {
         long value = 0;
-        for (int shift = 0; shift < 64 && position < limit; shift += 7) {
-            byte next = array[position++];
+        byte[] bytes = array;
+        int end = limit;
+        for (int at = position, shift = 0; shift < 64 && at < end; shift += 7) {
+            byte next = bytes[at++];
             value |= (long) (next & 0x7F) << shift;
             if (next >= 0) {
+                position = at;
                 return value;
             }
         }
@@ -102,7 +107,8 @@ public final class ByteReader {
     }
 
     public long[] readLongs() {
-        long[] values = new long[readCount(Long.BYTES)];
+        int count = readCount(Long.BYTES);
+ long[] values = count == 0 ? NO_LONGS : new long[count];
         for (int i = 0; i < values.length; i++) {
             values[i] = readSigned();
         }
@@ -162,14 +168,14 @@ public final class ByteReader {
     }
 
     /** Narrows the reader to the next sized part, and returns what {@link #leave} needs to widen it again. */
-    int enter() {
+    public int enter() {
         int length = readLength();
         int outer = limit;
         limit = position + length;
         return outer;
     }
 
-    void leave(int outer) {
+    public void leave(int outer) {
         position = limit;
         limit = outer;
     }

@@ -106,18 +106,44 @@ public final class ByteWriter {
     }
 
     public void writeVarint(long value) {
-        reserve(10);
+        if (array.length - size < 10) {
+            reserve(10);
+        }
+        size = putVarint(array, size, value);
+    }
+
+    private static int putVarint(byte[] into, int from, long value) {
+        int at = from;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
-            array[size++] = (byte) (rest | 0x80);
+            into[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        array[size++] = (byte) rest;
+        into[at] = (byte) rest;
+        return at + 1;
+    }
+
+    /** Does as {@link #writeSigned} in an array that has room, and returns the index after the number. */
+    public static int putSigned(byte[] into, int at, long value) {
+        return putVarint(into, at, folded(value));
+    }
+
+    /** Returns how many bytes {@link #writeSigned} takes for a number. */
+    public static int signedBytes(long value) {
+        int bytes = 1;
+        for (long rest = folded(value) >>> 7; rest != 0; rest >>>= 7) {
+            bytes++;
+        }
+        return bytes;
+    }
+
+    private static long folded(long signed) {
+        return (signed << 1) ^ (signed >> 63);
     }
 
     /** Writes a number that may be negative, in few bytes if it is near zero. */
     public void writeSigned(long value) {
-        writeVarint((value << 1) ^ (value >> 63));
+        writeVarint(folded(value));
     }
 
     public void writeLongs(long[] values) {

@@ -66,7 +66,7 @@ public record Bytes(byte[] array, int offset, int length) {
     }
 
     public String text() {
-        return new String(array, offset, length, UTF_8);
+        return length == 0 ? "" : new String(array, offset, length, UTF_8);
     }
 
     public int checksum() {

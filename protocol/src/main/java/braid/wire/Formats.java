@@ -21,11 +21,15 @@ final class Formats {
 
     private Formats() {}
 
-    static Format of(Type type) {
+    static Format of(Class<?> type) {
+ return BY_CLASS.get(type);
+ }
+
+ static Format of(Type type) {
         if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
             return new ListFormat(of(list.getActualTypeArguments()[0]));
         }
-        return BY_CLASS.get((Class<?>) type);
+        return of((Class<?>) type);
     }
 
     private static Format create(Class<?> type) {

@@ -38,7 +38,11 @@ public final class Records {
     }
 
     public static <T> void writeList(ByteWriter out, Class<T> type, List<T> list) {
-        new ListFormat(Formats.of(type)).write(out, list);
+        if (list.isEmpty()) {
+            out.writeVarint(0);
+        } else {
+            new ListFormat(Formats.of(type)).write(out, list);
+        }
     }
 
     @SuppressWarnings("unchecked") // A type's format reads only that type.

@@ -39,12 +39,26 @@ record EndMark(long segment, long length, boolean onlyCopy) {
         return FILE.write(disk, isFirst, segment, onlyCopy ? length : ~length);
     }
 
-    /** Saves the mark of shared copies without waiting for the disk. */
-    void note(Disk disk) {
-        try {
-            FILE.overwrite(disk, segment, ~length);
-        } catch (IOException failure) {
-            // An earlier mark is true too.
+    /** Saves the marks of shared copies without waiting for the disk. It keeps the file open, which costs far more than a write. */
+    static final class Notes {
+        private Disk.@Nullable File file;
+
+        void note(Disk disk, EndMark mark) {
+            try {
+                file = file != null ? file : disk.open(FILE.name());
+                FILE.overwrite(file, mark.segment, ~mark.length);
+            } catch (IOException failure) {
+                close(); // An earlier mark is true too.
+            }
+        }
+
+        /** Comes before a {@link EndMark#save}, which may replace the file. */
+        void close() {
+            try (var unused = file) {
+                file = null;
+            } catch (IOException failure) {
+                // Nothing that was written counts as saved.
+            }
         }
     }
 

@@ -46,6 +46,10 @@ public final class Journal {
     private final Disk disk;
     private final Worker worker;
     private final Worker markWorker;
+    
+    /** Used only by the worker. */
+    private final EndMark.Notes notes = new EndMark.Notes();
+
     private final Spares spares;
     private final KeptSegments kept;
     private final int segmentBytes;
@@ -374,8 +378,10 @@ public final class Journal {
             if ((found != null && !found.secure(disk)) || !write(writes)) {
                 return false;
             }
-            if (mark == null && reached != null) {
-                reached.note(disk);
+            if (mark != null) {
+                notes.close();
+            } else if (reached != null) {
+                notes.note(disk, reached);
             }
             return mark == null || mark.save(disk, isFirstMark);
         };

@@ -79,9 +79,12 @@ public record Members(List<Integer> voters, List<Integer> learners, List<Integer
 
     private static boolean isMajority(List<Integer> nodes, List<Integer> except, IntPredicate test) {
         int passed = 0;
-        for (int node : nodes) {
-            passed += !except.contains(node) && test.test(node) ? 1 : 0;
+        int size = nodes.size();
+        boolean exceptNone = except.isEmpty();
+        for (int i = 0; i < size; i++) {
+            Integer node = nodes.get(i);
+            passed += (exceptNone || !except.contains(node)) && test.test(node) ? 1 : 0;
         }
-        return passed > (nodes.size() - except.size()) / 2;
+        return passed > (size - except.size()) / 2;
     }
 }

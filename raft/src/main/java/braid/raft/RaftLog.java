@@ -121,7 +121,7 @@ public final class RaftLog {
     }
 
     public Members membersAt(long index) {
-        return requireNonNull(membersFrom.floorEntry(index)).getValue();
+        return index >= membersIndex() ? members : requireNonNull(membersFrom.floorEntry(index)).getValue();
     }
 
     long membersIndex() {

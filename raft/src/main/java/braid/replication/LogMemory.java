@@ -52,8 +52,10 @@ final class LogMemory {
     }
 
     private static long keptBy(List<HostedReplica> replicas) {
-        return replicas.stream()
-                .mapToLong(replica -> replica.raft().log().bytesBeforeCheckpoint())
-                .sum();
+        long kept = 0;
+        for (HostedReplica replica : replicas) {
+            kept += replica.raft().log().bytesBeforeCheckpoint();
+        }
+        return kept;
     }
 }

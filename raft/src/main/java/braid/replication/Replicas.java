@@ -461,9 +461,12 @@ public final class Replicas {
 
     /** A blank replica commits nothing, though its log may be at a point where this node was the only voter. */
     private boolean hasOnlyCopy() {
-        return all.stream()
-                .anyMatch(replica ->
-                        replica.isOnlyCopy() && !replica.raft().hardState().blank());
+        for (HostedReplica replica : all) {
+            if (replica.isOnlyCopy() && !replica.raft().hardState().blank()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<Stored.Saved> onlyCheckpoints() {
@@ -521,8 +524,10 @@ public final class Replicas {
     private long usualLogBytes() {
         long windows = (long) Math.min(all.size(), MOST_BUSY_SHARDS)
                 * surroundings.budgets().appendBytes();
-        long checkpoints =
-                all.stream().mapToLong(HostedReplica::bytesBetweenCheckpoints).sum();
+        long checkpoints = 0;
+        for (HostedReplica replica : all) {
+            checkpoints += replica.bytesBetweenCheckpoints();
+        }
         return Math.max(windows, checkpoints);
     }
 

@@ -1,5 +1,6 @@
 package braid.history;
 
+import java.util.Collection;
 import static braid.model.Invariants.check;
 
 import braid.host.Disk;
@@ -101,8 +102,17 @@ public final class Archive {
     }
 
     public boolean areWritesHung() {
-        return writeLanes.values().stream().anyMatch(WatchedWorker::isHung)
-                || otherLanes.values().stream().anyMatch(WatchedWorker::isHung);
+        return isAnyHung(writeLanes.values()) || isAnyHung(otherLanes.values());
+    }
+
+    /** No stream, since even an idle node asks twenty times a second. */
+    private static boolean isAnyHung(Collection<WatchedWorker> lanes) {
+        for (WatchedWorker lane : lanes) {
+            if (lane.isHung()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean areReadsHung() {

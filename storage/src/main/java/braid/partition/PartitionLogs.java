@@ -44,6 +44,7 @@ public final class PartitionLogs {
     private final Heap heap;
     private LiveLogs live;
     private long sealedAt;
+    private long indexBytesAtSeal;
 
     PartitionLogs(History history, Visits visits, Heap heap) {
         this.heap = heap;
@@ -165,6 +166,7 @@ public final class PartitionLogs {
     public CompletableFuture<Manifest> seal(long stamp, Journaled journaled, boolean endFile) {
         check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
         sealedAt = stamp;
+        indexBytesAtSeal = live.indexBytesEver();
         long windowAfter = history.latest().through();
         List<Piece> pieces = live.piecesAfter(windowAfter);
         boolean staysInMemory = Piece.outsizeBytesOf(pieces) <= heap.heapBytes() / LAST_WINDOW_PART_OF_HEAP;
@@ -195,7 +197,7 @@ public final class PartitionLogs {
 
     /** Returns the memory that the index of the open window takes. With tiny changes, that is many times their size. */
     public long openIndexBytes() {
-        return live.indexBytesAfter(sealedAt);
+        return live.indexBytesEver() - indexBytesAtSeal;
     }
 
     /** Returns the same for the windows that are on their way to the disk. */
@@ -290,6 +292,7 @@ public final class PartitionLogs {
     private void goOnFrom(Manifest manifest) {
         live = new LiveLogs(manifest.lastPositions(), visits);
         sealedAt = live.lastStamp();
+        indexBytesAtSeal = 0;
         history.restore(manifest);
         watchers.wakeAll();
     }

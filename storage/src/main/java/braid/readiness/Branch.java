@@ -1,5 +1,6 @@
 package braid.readiness;
 
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions whose ids agree above one hexadecimal digit. It has a child for each value of that digit in use, and at least two. */
@@ -7,9 +8,18 @@ final class Branch extends Subtree {
     private static final int DIGIT_BITS = 4;
     static final int WIDTH = 1 << DIGIT_BITS;
 
+    private static final long EACH_DIGIT = 0x1111_1111_1111_1111L;
+
     private final @Nullable Subtree[] children = new Subtree[WIDTH];
     private final int shift;
-    private Subtree newest;
+    
+    /**
+     * All sixteen digits, from the lowest bits up: first the children's, by their last change, and then the unused. Links between the children
+     * would cost each change two more cache misses, and the garbage collector their cards.
+     */
+    private long order = 0xFEDC_BA98_7654_3210L;
+
+
     private long lowest;
     private long highest;
     private long changes;
@@ -21,13 +31,12 @@ final class Branch extends Subtree {
         lowest = first.lowest();
         highest = first.highest();
         changes = first.changes();
-        newest = first;
+        lastStamp = first.lastStamp;
         if (first.parent != null) {
-            first.parent.moveToFront(this);
-            first.parent.unlink(first);
             first.parent.adopt(this);
         }
         adopt(first);
+        moveToFront(digitOf(lowest));
     }
 
     /** Returns whether a partition belongs here, whether or not it was ever written. */
@@ -45,30 +54,19 @@ final class Branch extends Subtree {
         child.parent = this;
     }
 
-    /** Notes new changes of a partition under one of its children. */
-    void onChanged(Subtree child, long partition, long added) {
-        lowest = Math.min(lowest, partition);
-        highest = Math.max(highest, partition);
+    /** Notes new changes of one of its partitions. */
+    void onChanged(long partition, long stamp, long added) {
+        lowest = partition < lowest ? partition : lowest;
+        highest = partition > highest ? partition : highest;
         changes += added;
-        moveToFront(child);
+        lastStamp = stamp;
+        moveToFront(digitOf(partition));
     }
 
-    /** Takes a child out of the order, if it is there. Another must remain. */
-    void unlink(Subtree child) {
-        if (child.newer != null) {
-            child.newer.older = child.older;
-        }
-        if (child.older != null) {
-            child.older.newer = child.newer;
-            newest = child == newest ? child.older : newest;
-        }
-        child.newer = null;
-        child.older = null;
-    }
-
-    /** Returns the child that changed last. */
-    Subtree newest() {
-        return newest;
+    /** Returns the child that so many others have changed after, or null if there are no more. */
+    @Nullable
+    Subtree childByAge(int age) {
+        return age < WIDTH ? children[(int) (order >>> (age * DIGIT_BITS)) & (WIDTH - 1)] : null;
     }
 
     @Override
@@ -88,16 +86,14 @@ final class Branch extends Subtree {
 
     @Override
     PartitionLog latest() {
-        return newest.latest();
+        return requireNonNull(childByAge(0)).latest();
     }
 
-    private void moveToFront(Subtree child) {
-        if (child != newest) {
-            unlink(child);
-            child.older = newest;
-            newest.newer = child;
-            newest = child;
-        }
+    private void moveToFront(int digit) {
+        long others = order ^ (digit * EACH_DIGIT); // Zero only where the digit is.
+        long zeros = (others - EACH_DIGIT) & ~others & (EACH_DIGIT << (DIGIT_BITS - 1));
+        long moving = zeros ^ (zeros - 1); // The bits up to and including the digit's.
+        order = (order & ~moving) | ((order << DIGIT_BITS) & moving) | digit;
     }
 
     private int digitOf(long partition) {

@@ -1,5 +1,6 @@
 package braid.readiness;
 
+import braid.readiness.RunBuffer.Held;
 import static braid.model.Invariants.check;
 
 import braid.model.PartitionSet;
@@ -45,11 +46,11 @@ public final class LiveLogs {
         for (RunIndex run = unnumbered.runIndex(); run.next(); ) {
             PartitionLog log = readiness.logOf(run.partition());
             index.add(stamp, log.partition, log.lastSequence + 1, run.count(), run.length());
-            log.newestRun = runs.add(log, stamp, run.count(), (int) (runs.end() - first));
+            log.newestRun = runs.add(log, run.count());
             moveEndPosition(log, stamp, log.lastSequence + run.count());
         }
         Piece piece = index.buildFrom(unnumbered);
-        runs.setPiece(first, piece);
+        runs.addPiece(first, piece);
         return piece;
     }
 
@@ -80,17 +81,19 @@ public final class LiveLogs {
             }
             visits.count(found);
         }
+        List<Held> pieces = runs.piecesFrom(first);
+        int place = 0;
         for (int next = news.nextSetBit(0); next >= 0; ) {
-            Piece piece = runs.pieceOf(first + next);
-            if (!collector.wants(piece.stamp())) {
+            place = RunBuffer.placeOf(first + next, pieces, place, pieces.size());
+            Held held = pieces.get(place);
+            if (!collector.wants(held.piece().stamp())) {
                 return;
             }
-            int end = (int) (runs.afterPieceOf(first + next) - first);
-            boolean allReady = runs.firstInPieceOf(first + next) == first + next && news.nextClearBit(next) >= end;
-            if (allReady) {
-                collector.add(piece);
+            int end = (int) (held.end() - first);
+            if (held.first() == first + next && news.nextClearBit(next) >= end) {
+                collector.add(held.piece());
             } else {
-                collector.add(piece, run -> run.endsAfter(after) && partitions.contains(run.partition()));
+                collector.add(held.piece(), run -> run.endsAfter(after) && partitions.contains(run.partition()));
             }
             next = news.nextSetBit(end);
         }
@@ -139,11 +142,7 @@ public final class LiveLogs {
     /** Returns every piece after a stamp, in stream order: the window to seal. */
     public List<Piece> piecesAfter(long stamp) {
         check(stamp >= forgottenThrough, "runs were forgotten before they were sealed", stamp, forgottenThrough);
-        List<Piece> window = new ArrayList<>();
-        for (long run = runs.firstAfter(Position.endOf(stamp)); run < runs.end(); run = runs.afterPieceOf(run)) {
-            window.add(runs.pieceOf(run));
-        }
-        return window;
+        return runs.piecesFrom(runs.firstAfter(Position.endOf(stamp))).stream().map(Held::piece).toList();
     }
 
     /** Returns the memory that the runs after a stamp take, besides their changes. The same on every replica that has them all. */
@@ -151,14 +150,26 @@ public final class LiveLogs {
         return (runs.end() - runs.firstAfter(Position.endOf(stamp))) * RunBuffer.RUN_BYTES;
     }
 
+    /** Returns the same for all the runs that were ever appended here. */
+    public long indexBytesEver() {
+        return runs.end() * RunBuffer.RUN_BYTES;
+    }
+
     /** Returns where the logs end that have changed after a stamp, in stream order. Memory must have their last runs. */
     public List<Position> endPositionsAfter(long stamp) {
         long first = runs.firstAfter(Position.endOf(stamp));
-        Position[] byRun = new Position[(int) (runs.end() - first)];
-        for (PartitionLog log : readiness.readyAfter(Position.endOf(stamp), PartitionSet.ALL)) {
-            byRun[(int) (log.newestRun - first)] = log.endPosition();
+        BitSet superseded = runs.supersededFrom(first);
+        List<Position> ends = new ArrayList<>();
+        for (Held held : runs.piecesFrom(first)) {
+            int place = (int) (held.first() - first);
+            int last = superseded.previousClearBit((int) (held.end() - first) - 1);
+            for (RunIndex run = held.piece().runIndex(); place <= last && run.next(); place++) {
+                if (!superseded.get(place)) {
+                    ends.add(new Position(run.stamp(), run.partition(), run.lastSequence()));
+                }
+            }
         }
-        return Arrays.stream(byRun).filter(Objects::nonNull).toList();
+        return ends;
     }
 
     /** Returns where those of some partitions end that have ever had a change, in no order. */

@@ -63,10 +63,8 @@ final class ReadinessSet {
 
     /** Moves a partition that has just had some changes to the front. */
     void onChanged(PartitionLog log, long added) {
-        Subtree child = log;
         for (Branch branch = log.parent; branch != null; branch = branch.parent) {
-            branch.onChanged(child, log.partition, added);
-            child = branch;
+            branch.onChanged(log.partition, log.lastStamp, added);
         }
     }
 
@@ -105,8 +103,8 @@ final class ReadinessSet {
                         branch -> PartitionIds.table(branch.lowest()) == PartitionIds.table(branch.highest()),
                         found -> {
                             int table = PartitionIds.table(found.lowest());
-                            if (found.latest().lastStamp > after.of(table)) {
-                                lasts.merge(table, found.latest().lastStamp, Math::max);
+                            if (found.lastStamp > after.of(table)) {
+ lasts.merge(table, found.lastStamp, Math::max);
                             }
                             return lasts.size() < most;
                         })

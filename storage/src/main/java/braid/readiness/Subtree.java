@@ -7,12 +7,8 @@ abstract sealed class Subtree permits Branch, PartitionLog {
     @Nullable
     Branch parent;
 
-    /** Its neighbours among the parent's children, in the order of their last change. */
-    @Nullable
-    Subtree newer;
-
-    @Nullable
-    Subtree older;
+    /** The stamp of its last change. */
+    long lastStamp;
 
     /** Returns the lowest id of its partitions. */
     abstract long lowest();

@@ -31,16 +31,18 @@ final class Walk {
 
     /** Returns whether it went on to the end. The function says how many looks on a level its finds or cuts justify. */
     boolean run(@Nullable Subtree root, Visits visits, IntToLongFunction looksForFinds) {
-        boolean complete = search(root, 1);
+        levels = 1;
+        boolean complete = root == null || !hasNews(root) || take(root, 1);
         long justified = levels * (1 + looksForFinds.applyAsLong(finds) + (long) Branch.WIDTH * wanted.bounds().length);
         visits.countExamined(partitions, (int) Math.max(0, looks - justified));
         return complete;
     }
 
-    private boolean search(@Nullable Subtree newest, int level) {
+    private boolean search(Branch branch, int level) {
         levels = Math.max(levels, level);
-        for (Subtree next = newest; next != null && hasNews(next); next = next.older) {
-            if (wanted.meets(next.lowest(), next.highest()) && !take(next, level)) {
+        int age = 0;
+        for (Subtree next = branch.childByAge(0); next != null && hasNews(next); next = branch.childByAge(++age)) {
+            if (!take(next, level)) {
                 return false;
             }
         }
@@ -48,8 +50,11 @@ final class Walk {
     }
 
     private boolean take(Subtree subtree, int level) {
+        if (!wanted.meets(subtree.lowest(), subtree.highest())) {
+            return true;
+        }
         if (subtree instanceof Branch branch && !takesWhole.test(branch)) {
-            return search(branch.newest(), level + 1);
+            return search(branch, level + 1);
         }
         finds++;
         return onFound.test(subtree);
@@ -58,6 +63,9 @@ final class Walk {
     private boolean hasNews(Subtree subtree) {
         looks++;
         partitions += subtree instanceof PartitionLog ? 1 : 0;
+        if (subtree.lastStamp != after.stamp() || subtree.lastStamp == after.completeStamp()) {
+            return subtree.lastStamp > after.stamp();
+        }
         PartitionLog latest = subtree.latest();
         return after.isBefore(latest.lastStamp, latest.partition, latest.lastSequence);
     }

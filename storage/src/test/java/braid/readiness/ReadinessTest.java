@@ -57,8 +57,7 @@ class ReadinessTest {
         List<Run> all = twin.read(PartitionSet.ALL, Position.START, 2);
         assertThat(read(Position.START)).isEqualTo(all);
 
-        PartitionLog omitted = readiness.logOf(7);
-        requireNonNull(omitted.parent).unlink(omitted);
+        readiness.logOf(7).lastStamp = 0;
 
         assertThat(read(Position.START)).isNotEqualTo(all).noneMatch(run -> run.partition() == 7);
     }

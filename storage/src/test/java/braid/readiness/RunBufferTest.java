@@ -18,9 +18,9 @@ final class RunBufferTest {
         long before = thread.getCurrentThreadAllocatedBytes();
 
         for (int stamp = 1; stamp <= RUNS; stamp++) {
-            runs.add(log, stamp, 1, 0);
+            runs.add(log, 1);
         }
 
-        assertThat((thread.getCurrentThreadAllocatedBytes() - before) / RUNS).isBetween(56L, 70L);
+        assertThat((thread.getCurrentThreadAllocatedBytes() - before) / RUNS).isBetween(16L, 20L);
     }
 }

@@ -54,6 +54,7 @@ public final class Receipts {
     private int first;
     private int last;
     private int end;
+    private long lastNumber;
     private int size;
     private int numbers;
 
@@ -102,7 +103,7 @@ public final class Receipts {
     }
 
     long lastNumber() {
-        return longAt(last + NUMBER);
+        return lastNumber;
     }
 
     long lastStamp() {
@@ -113,6 +114,7 @@ public final class Receipts {
     void add(long number, long stamp, int checksum, int count) {
         makeRoom(SEQUENCES + count);
         last = end;
+        lastNumber = number;
         end += SEQUENCES;
         size++;
         numbers += NUMBERS_OF_A_ROW + count;
@@ -125,26 +127,37 @@ public final class Receipts {
 
     /** Copies in the sequence numbers of a receipt, once, if it is still here. */
     public void fill(long number, long[] sequences, int from) {
-        if (rowOf(number) == end) {
+        int row = rowOf(number);
+        if (row == end) {
             return;
         }
-        int count = intAt(rowOf(number) + COUNT);
-        ByteWriter packed = new ByteWriter(3 * count + 10);
-        for (int i = from; i < from + count; i++) {
-            packed.writeSigned(sequences[i]);
+        int to = from + intAt(row + COUNT);
+        int length = 0;
+        for (int i = from; i < to; i++) {
+            length += ByteWriter.signedBytes(sequences[i]);
         }
-        int length = packed.size();
+        row -= first;
         makeRoom(length);
-        int row = rowOf(number);
+        row += first;
         int at = row + SEQUENCES;
-        System.arraycopy(rows, at, rows, at + length, end - at);
-        System.arraycopy(packed.view().array(), 0, rows, at, length);
+        if (row != last) {
+            System.arraycopy(rows, at, rows, at + length, end - at);
+            last += length;
+        }
+        for (int i = from; i < to; i++) {
+            at = ByteWriter.putSigned(rows, at, sequences[i]);
+        }
         INT.set(rows, row + LENGTH, length);
-        last += row == last ? 0 : length;
         end += length;
     }
 
     void dropThrough(long number) {
+        if (lastNumber <= number) { // As is usual, and no row need be read.
+            first = 0;
+            end = 0;
+            size = 0;
+            numbers = 0;
+        }
         while (first < end && firstNumber() <= number) {
             dropFirst();
         }
@@ -189,6 +202,7 @@ public final class Receipts {
         Receipts copy = new Receipts();
         copy.rows = Arrays.copyOfRange(rows, first, end);
         copy.last = last - first;
+        copy.lastNumber = lastNumber;
         copy.end = end - first;
         copy.size = size;
         copy.numbers = numbers;
@@ -202,7 +216,10 @@ public final class Receipts {
     }
 
     private int rowOf(long number) {
-        int row = number == lastNumber() ? last : first;
+        if (number == lastNumber && size > 0) {
+            return last;
+        }
+        int row = first;
         while (row < end && longAt(row + NUMBER) != number) {
             row = next(row);
         }

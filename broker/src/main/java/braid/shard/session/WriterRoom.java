@@ -37,9 +37,13 @@ public final class WriterRoom {
         return sessionsWithin(HeapShare.WRITERS.of(shards.context.host()), shard);
     }
 
-    /** Returns the refusal for the first batch of a writer, if those that are at work take all the room. */
-    public @Nullable BraidException refusalOf(Shard shard, Batch batch) {
-        int most = sessionsWithin(HeapShare.WRITERS.ampleOf(shards.context.host()), shard);
+    /** Returns the number of sessions from which a shard takes no new one while none is idle. */
+    public int mostAtWorkIn(Shard shard) {
+        return sessionsWithin(HeapShare.WRITERS.ampleOf(shards.context.host()), shard);
+    }
+
+    /** Returns the refusal for the first batch of a writer, if {@linkplain #mostAtWorkIn those that are at work} take all the room. */
+    public @Nullable BraidException refusalOf(Shard shard, Batch batch, int most) {
         return most != NO_LIMIT && shard.sessions().lacksRoomFor(batch, most, shard.nextStamp())
                 ? new BraidException(
                         ErrorCode.OVERLOADED,

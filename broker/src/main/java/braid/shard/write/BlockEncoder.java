@@ -1,5 +1,9 @@
 package braid.shard.write;
 
+import org.jspecify.annotations.Nullable;
+import braid.wire.Bytes;
+import braid.host.ComputePool;
+import static java.util.Objects.requireNonNull;
 import braid.model.ChangeFormat;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -26,12 +30,51 @@ public final class BlockEncoder {
 
     private static final int INDEX_BITS = 22;
 
-    /** The changes of one piece, by their ranks. */
-    private record Span(int from, int to, int bytes) {}
+    private static final int SCRATCH_BYTES = 128 << 10;
+
+    /** Holds the bytes that are soon compressed or copied. New memory would cost a cache miss for each of its lines. */
+    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
+
+    /** The changes of one piece, by their ranks, and the job of making that piece. */
+    private final class Span implements Runnable {
+        final int from;
+        final int to;
+        final int length;
+        boolean compresses;
+
+        /** Where its body goes, if that is settled. */
+        byte @Nullable [] array;
+
+        int offset;
+
+        @Nullable
+        Piece piece;
+
+        Span(int from, int to, int length) {
+            this.from = from;
+            this.to = to;
+            this.length = length;
+        }
+
+        @Override
+        public void run() {
+            byte[] body = array != null ? array : compresses && length <= SCRATCH_BYTES ? SCRATCH.get() : new byte[length];
+            Piece.Builder index = new Piece.Builder(Math.min(6 * (to - from), 256) + 10);
+            int at = offset;
+            for (int rank = from; rank < to; ) {
+                int next = firstRankFrom(partitionAt(rank) + 1, rank);
+                at = addRun(rank, next, index, body, at);
+                rank = next;
+            }
+            Piece raw = index.build(new Bytes(body, offset, length));
+            piece = compresses ? raw.compressed() : raw;
+        }
+    }
 
     private final List<Batch> batches;
     private final ByteWriter receipts;
     private final int bytes;
+ private final ChangeFormat change = new ChangeFormat();
 
     /** For each change, its partition and then its index, so that sorting keeps the order within a partition. */
     private long[] order;
@@ -54,38 +97,49 @@ public final class BlockEncoder {
         order = new long[batches.size() + bytes / 128];
         places = new int[3 * order.length];
         receipts = new ByteWriter(24 * batches.size() + 2 * order.length);
-    }
-
-    /**
-     * Makes the block of some batches.
-     *
-     * @param admits asked of each batch in turn, before it is parsed; the others are left out
-     * @param runAll runs jobs that share nothing, on any threads, and returns when they are done
-     */
-    static Block encode(
-            List<Batch> batches, Predicate<Batch> admits, BlockFormat format, Consumer<List<Runnable>> runAll) {
-        BlockEncoder encoder = new BlockEncoder(batches);
-        int admitted = 0;
         for (int i = 0; i < batches.size(); i++) {
             // First, since one straight pass brings the bytes into the cache far sooner than hops between changes.
-            int checksum = batches.get(i).changes().checksum();
-            if (admits.test(batches.get(i))) {
-                encoder.collect(i, checksum);
-                admitted++;
-            }
+            collect(i, batches.get(i).changes().checksum());
         }
-        encoder.sort();
-        return new Block(admitted, encoder.receipts.view(), encoder.makePieces(format, runAll), 0);
+        sort();
     }
 
-    /** Does the same on this thread, and compresses a large block for storage. */
+    /** Makes the block of some batches with the help of so many threads. It is valid only until this thread makes another. */
+    static Block encodeInPassing(List<Batch> batches, BlockFormat format, ComputePool cores, int helpers) {
+        BlockEncoder encoder = new BlockEncoder(batches);
+        boolean fitsScratch = !encoder.compresses(format) && encoder.bytes <= SCRATCH_BYTES;
+        List<Span> spans = encoder.cut(format, fitsScratch ? SCRATCH.get() : null);
+        cores.runAll(spans, helpers);
+        return encoder.blockOf(spans);
+    }
+
+    /** Makes a block that lasts, of the batches that pass a test, on this thread. A large one is compressed for storage. */
     public static Block encode(List<Batch> batches, Predicate<Batch> admits, long[] cuts, int compressFrom) {
-        return encode(batches, admits, new BlockFormat(cuts, compressFrom, true), jobs -> jobs.forEach(Runnable::run));
+        return encode(batches.stream().filter(admits).toList(), new BlockFormat(cuts, compressFrom, true), jobs -> jobs.forEach(Runnable::run));
+}
+
+    /** Makes a block that lasts. {@code runAll} runs jobs that share nothing, on any threads, and returns when they are done. */
+    static Block encode(List<Batch> batches, BlockFormat format, Consumer<List<? extends Runnable>> runAll) {
+        BlockEncoder encoder = new BlockEncoder(batches);
+        List<Span> spans = encoder.cut(format, null);
+        runAll.accept(spans);
+        return encoder.blockOf(spans);
+    }
+
+    private Block blockOf(List<Span> spans) {
+        List<Piece> pieces = new ArrayList<>(spans.size());
+        for (Span span : spans) {
+            pieces.add(requireNonNull(span.piece));
+        }
+        return new Block(batches.size(), receipts.view(), pieces, 0);
+    }
+
+    private boolean compresses(BlockFormat format) {
+        return format.forStorage() && bytes / LARGE_BLOCK_FACTOR >= format.compressFrom();
     }
 
     private void collect(int batchIndex, int checksum) {
         Batch batch = batches.get(batchIndex);
-        ChangeFormat change = new ChangeFormat();
         int before = count;
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
             if (count == order.length) {
@@ -121,28 +175,18 @@ public final class BlockEncoder {
         }
     }
 
-    private List<Piece> makePieces(BlockFormat format, Consumer<List<Runnable>> runAll) {
-        boolean compresses = format.forStorage() && bytes / LARGE_BLOCK_FACTOR >= format.compressFrom();
-        int rawBelow = compresses ? format.compressFrom() / SMALL_PIECE_DIVISOR : Integer.MAX_VALUE;
+    /** Returns the jobs that make the pieces. If an array is given, their bodies follow each other in it. */
+    private List<Span> cut(BlockFormat format, byte @Nullable [] bodies) {
+        int rawBelow = compresses(format) ? format.compressFrom() / SMALL_PIECE_DIVISOR : Integer.MAX_VALUE;
         List<Span> spans = cut(format.cuts(), format.compressFrom());
-        Piece[] pieces = new Piece[spans.size()];
-        List<Runnable> jobs = new ArrayList<>(spans.size());
+        int offset = 0;
         for (Span span : spans) {
-            int place = jobs.size();
-            jobs.add(() -> pieces[place] =
-                    span.bytes < rawBelow ? pieceOf(span) : pieceOf(span).compressed());
+            span.compresses = span.length >= rawBelow;
+            span.array = bodies;
+            span.offset = offset;
+            offset += bodies == null ? 0 : span.length;
         }
-        runAll.accept(jobs);
-        return Arrays.asList(pieces);
-    }
-
-    private Piece pieceOf(Span span) {
-        Piece.Builder index = new Piece.Builder(Math.min(6 * (span.to - span.from), 256) + 10);
-        ByteWriter body = new ByteWriter(span.bytes);
-        for (int rank = span.from; rank < span.to; ) {
-            rank = addRun(rank, index, body);
-        }
-        return index.build(body.view());
+        return spans;
     }
 
     /** A large run gets a piece of its own, so that no neighbour has to expand it. */
@@ -191,20 +235,19 @@ public final class BlockEncoder {
         return length;
     }
 
-    /** Adds the run that begins at a rank, and returns the rank after it. */
-    private int addRun(int first, Piece.Builder index, ByteWriter body) {
-        long partition = partitionAt(first);
-        int start = body.size();
-        int rank = first;
-        for (; rank < count && partitionAt(rank) == partition; rank++) {
+    /** Adds the run between two ranks at an index of a body, and returns the index after it. */
+    private int addRun(int first, int end, Piece.Builder index, byte[] body, int start) {
+        int to = start;
+        for (int rank = first; rank < end; rank++) {
             int at = 3 * indexAt(rank);
-            body.writeRaw(batches.get(places[at]).changes().array(), places[at + 1], places[at + 2]);
+            System.arraycopy(batches.get(places[at]).changes().array(), places[at + 1], body, to, places[at + 2]);
+            to += places[at + 2];
             if (indexAt(rank) < timestamps.length && timestamps[indexAt(rank)] != 0) {
                 index.noteTimestamp(timestamps[indexAt(rank)]);
             }
         }
-        index.add(0, partition, 0, rank - first, body.size() - start);
-        return rank;
+        index.add(0, partitionAt(first), 0, end - first, to - start);
+        return to;
     }
 
     /** Returns the first id after a partition that has another table or other readers. */

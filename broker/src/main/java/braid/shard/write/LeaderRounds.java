@@ -99,7 +99,12 @@ public final class LeaderRounds {
         if (answers.isEmpty()) {
             context.loop().execute(this::sendAnswers);
         }
-        answers.computeIfAbsent(proxy, key -> new ArrayList<>()).add(ack);
+        List<Ack> acks = answers.get(proxy);
+        if (acks == null) {
+            acks = new ArrayList<>();
+            answers.put(proxy, acks);
+        }
+        acks.add(ack);
     }
 
     public BraidException notLeader(int shard) {

@@ -97,15 +97,25 @@ public final class PendingEntry {
 
     /** Checks, sorts and compresses the fresh batches, on any thread. A large entry gets the help of more. */
     PendingEntry encode() {
-        List<Write> fresh = writes.stream().filter(write -> write.fresh).toList();
+        List<Write> fresh = new ArrayList<>(writes.size());
+        for (Write write : writes) {
+            if (write.fresh) {
+                fresh.add(write);
+            }
+        }
         int helpers = format.helpersFor(bytes);
-        cores.runAll(checksOf(fresh, helpers + 1), helpers);
-        Iterator<Write> inTurn = fresh.iterator();
-        Block block = BlockEncoder.encode(
-                fresh.stream().map(write -> write.batch).toList(),
-                batch -> admit(inTurn.next()),
-                format,
-                jobs -> cores.runAll(jobs, helpers));
+        if (helpers == 0) {
+            check(fresh, admission);
+        } else {
+            cores.runAll(checksOf(fresh, helpers + 1), helpers);
+        }
+        List<Batch> admitted = new ArrayList<>(fresh.size());
+        for (Write write : fresh) {
+            if (admit(write)) {
+                admitted.add(write.batch);
+            }
+        }
+        Block block = BlockEncoder.encodeInPassing(admitted, format, cores, helpers);
         block = NamedBatches.mark(block, fresh);
         if (block.batches() > 0) {
             int size = block.receipts().length() + 64;
@@ -136,13 +146,12 @@ public final class PendingEntry {
         List<Runnable> jobs = new ArrayList<>(parts);
         for (int part = 0; part < parts; part++) {
             List<Write> some = fresh.subList(part * fresh.size() / parts, (part + 1) * fresh.size() / parts);
-            jobs.add(() -> check(some));
+            jobs.add(() -> check(some, admission.forAnotherThread()));
         }
         return jobs;
     }
 
-    private void check(List<Write> some) {
-        BatchValidator validator = admission.forAnotherThread();
+    private static void check(List<Write> some, BatchValidator validator) {
         for (Write write : some) {
             try {
                 validator.admit(write.batch);

@@ -1,5 +1,6 @@
 package braid.shard.write;
 
+import static java.util.Objects.requireNonNull;
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
@@ -87,8 +88,11 @@ public final class Proposer {
     private final class AtGate implements WriteGate.Waiter {
         final Write write;
 
-        AtGate(Write write) {
-            this.write = write;
+        final Arrival arrival;
+
+ AtGate(Write write, Arrival arrival) {
+ this.write = write;
+ this.arrival = arrival;
         }
 
         Proposer proposer() {
@@ -98,13 +102,13 @@ public final class Proposer {
         @Override
         public void enter(WriteGate.Pass pass, boolean hasWaited) {
             write.pass = pass;
-            if (hasWaited && refuseIfLate(write)) {
+            if (hasWaited && refuseIfLate(write, shard.tenure().now())) {
                 return;
             }
             gathered.add(write);
             gatheredBytes += weightOf(write.batch);
             if (!hasWaited) {
-                leading.flushAfterProxies(Proposer.this, write.sender);
+                arrival.announce();
             }
             if (hasWaited || gatheredBytes >= ENTRY_BYTES) {
                 leading.flushNow(Proposer.this);
@@ -124,20 +128,45 @@ public final class Proposer {
         return gatheredBytes;
     }
 
-    /** Takes a batch for a coming entry, or throws if it must come again later. */
-    public void add(Link sender, Batch batch) {
-        Write write = new Write(sender, batch, tracer.now());
-        if (refuseIfLate(write)) {
-            return;
+    /** Returns the way in for the batches of one message. It reads the clocks once for all. */
+    public Arrival arrivalFrom(Link sender) {
+        return new Arrival(sender);
+    }
+
+    /** The batches that one message has for this shard. */
+    public final class Arrival {
+        private final Link sender;
+        private final long micros = nowMicros();
+        private final long traced = tracer.now();
+        private final LeaderTime time = shard.tenure().now();
+        private boolean isAnnounced;
+
+        private Arrival(Link sender) {
+            this.sender = sender;
         }
-        shard.checkWrite(batch);
-        WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
-        leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
+
+        /** Takes a batch for a coming entry, or throws if it must come again later. */
+        public void add(Batch batch) {
+            Write write = new Write(sender, batch, traced);
+            if (refuseIfLate(write, time)) {
+                return;
+            }
+            shard.checkWrite(batch);
+            WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
+            leading.gate.offer(
+                    source, batch.session() * 31 + batch.shard(), weightOf(batch), micros, new AtGate(write, this));
+        }
+
+        private void announce() {
+            if (!isAnnounced) {
+                isAnnounced = true;
+                leading.flushAfterProxies(Proposer.this, sender);
+            }
+        }
     }
 
     /** Refused only with an entry, a late batch would hold the gate until those behind it were late too. */
-    private boolean refuseIfLate(Write write) {
-        LeaderTime now = shard.tenure().now();
+    private boolean refuseIfLate(Write write, LeaderTime now) {
         boolean isLate = LeaderStopwatch.hasPassed(write.batch.deadline(), now);
         if (isLate) {
             answer(
@@ -169,15 +198,15 @@ public final class Proposer {
         List<Write> writes = new ArrayList<>(gathered.size());
         LeaderTime now = shard.tenure().now();
         boolean takesChanges = shard.span().takesChanges();
-        int bytes = 0;
-        while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
+        int mostSessions = shard.writerRoom().mostAtWorkIn(shard);
+ int bytes = 0;
+ while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
             Write write = gathered.remove();
             bytes += weightOf(write.batch);
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
             write.refusal = LogEntrance.refusalOf(shard, leading.context.catalog(), write.batch, now);
-            if (write.refusal == null && takesChanges) {
-                write.refusal = shard.writerRoom().refusalOf(shard, write.batch);
+            if (write.refusal == null && takesChanges) { write.refusal = shard.writerRoom().refusalOf(shard, write.batch, mostSessions);
             }
             write.fresh = write.refusal == null && takesChanges && isNext(write.batch);
             Span span = write.batch.span();
@@ -352,25 +381,23 @@ public final class Proposer {
             return;
         }
         proposed.remove();
-        leading.context.rounds().onCommitted(nowMicros() - proposal.draftedAt);
-        shard.sampler().onSaved(nowMicros() - proposal.draftedAt);
+        long micros = nowMicros();
+        leading.context.rounds().onCommitted(micros - proposal.draftedAt);
+        shard.sampler().onSaved(micros - proposal.draftedAt);
         LeaderTime now = shard.tenure().now();
         LogPoint end = LossJudge.endOf(shard);
-        int saved = 0;
+        long lead = shard.dates().leadAt(end.stamp());
+ int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
             write.fresh &= refusal == null;
             if (write.fresh) {
-                long[] sequences = sequencer.sequencesOf(saved++);
-                answer(
-                        write,
-                        new Ack(batch.shard(), batch.session(), batch.number(), entry.stamp(), sequences, null)
-                                .at(now, end));
+                Ack ack = Ack.saving(batch, sequencer.sequencesOf(saved++), now, end, lead);
+                leading.gate.leave(requireNonNull(write.pass), true, micros);
+                leading.answer(write.sender, batch.sparse() ? withOffsets(ack, batch) : ack);
+                onSaved(batch);
             } else {
                 answerUnsaved(write, now);
-            }
-            if (write.fresh) {
-                onSaved(batch);
             }
         }
         // Those who only wanted an entry have got one, though the writes that shared it came after the shard's end.
@@ -465,7 +492,7 @@ public final class Proposer {
 
     private void answer(Write write, Ack ack) {
         if (write.pass != null) {
-            leading.gate.leave(write.pass, write.fresh && ack.failure() == null);
+            leading.gate.leave(write.pass, false, nowMicros());
         }
         Ack placed = write.batch.sparse() && ack.failure() == null ? withOffsets(ack, write.batch) : ack;
         leading.answer(write.sender, ack.stamp() == Stamps.NONE ? placed : dated(placed));

@@ -66,7 +66,18 @@ final class WriteGate {
     private static final int LEAST_RETRY_MILLIS = 100;
 
     /** Who writes: a token, which is empty in a cluster without them, to a table. */
-    record Source(String token, int table) {}
+    record Source(String token, int table) {
+        /** Asked for each batch. The methods that a record has by itself are slow without the optimising compiler. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Source that && table == that.table && token.equals(that.token);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * token.hashCode() + table;
+        }
+    }
 
     /** A batch, from the time that it comes to the gate until it is answered. */
     static final class Pass {
@@ -171,12 +182,12 @@ final class WriteGate {
     }
 
     /** Lets a batch in, now or later, or throws {@code OVERLOADED} if its account has too much waiting. */
-    void offer(Source source, long session, int bytes, Waiter waiter) {
-        Held held = heldSessions.get(session);
+    void offer(Source source, long session, int bytes, long now, Waiter waiter) {
+        Held held = heldSessions.isEmpty() ? null : heldSessions.get(session);
         Account account = held != null ? held.account : accountOf(source);
-        Pass pass = new Pass(account, session, bytes, loop.nowMicros());
-        if (account.queue.isEmpty() && (isLight(pass) || (backlogged.isEmpty() && hasRoom(account)))) {
-            enter(pass, waiter, false);
+        Pass pass = new Pass(account, session, bytes, now);
+        if (account.queue.isEmpty() && (isLight(pass) || (backlogged.isEmpty() && hasRoom(account, now)))) {
+            enter(pass, waiter, false, now);
             return;
         }
         long room = Math.min(HeapShare.WAITING_WRITES.of(heap), (long) MOST_UNITS * Limits.VALUE_BYTES);
@@ -201,10 +212,10 @@ final class WriteGate {
     }
 
     /** Says that a batch is answered. Only one that was saved shows how long the way takes. */
-    void leave(Pass pass, boolean saved) {
+    void leave(Pass pass, boolean saved, long now) {
         if (saved) {
-            long slack = isTight() ? TIGHT_SLACK_MICROS : SLACK_MICROS;
-            window.onAnswered(pass.bytes, loop.nowMicros() - pass.since, slack + tickMicros.getAsLong(), waiting > 0);
+            long slack = now < tightUntil ? TIGHT_SLACK_MICROS : SLACK_MICROS;
+            window.onAnswered(pass.bytes, now - pass.since, slack + tickMicros.getAsLong(), waiting > 0);
         }
         release(pass);
     }
@@ -219,28 +230,31 @@ final class WriteGate {
     }
 
     private Account accountOf(Source source) {
-        if (accounts.isEmpty()) {
-            loop.schedule(SWEEP_MICROS, this::sweep);
+        Account account = accounts.get(source);
+        if (account == null) {
+            if (accounts.isEmpty()) {
+                loop.schedule(SWEEP_MICROS, this::sweep);
+            }
+            account = new Account();
+            accounts.put(source, account);
         }
-        return accounts.computeIfAbsent(source, key -> new Account());
+        return account;
     }
 
     private boolean isLight(Pass pass) {
         return pass.account.underWay + pass.bytes <= lightBytes;
     }
 
-    private boolean hasRoom(Account account) {
-        long bytes = isTight() ? window.bytes() : Math.max(window.bytes(), leastWithoutLight);
+    private boolean hasRoom(Account account, long now) {
+ long bytes = now < tightUntil ? window.bytes() : Math.max(window.bytes(), leastWithoutLight);
         return FairShare.admits(account.underWay, Math.min(bytes, HeapShare.WRITES_UNDER_WAY.of(heap)) - underWay);
     }
 
-    private boolean isTight() {
-        return loop.nowMicros() < tightUntil;
-    }
+    
 
-    private void enter(Pass pass, Waiter waiter, boolean hasWaited) {
-        pass.account.wasHeldBack |= loop.nowMicros() - pass.since > NOTICED_MICROS;
-        pass.since = loop.nowMicros();
+    private void enter(Pass pass, Waiter waiter, boolean hasWaited, long now) {
+        pass.account.wasHeldBack |= now - pass.since > NOTICED_MICROS;
+        pass.since = now;
         pass.underWay = true;
         pass.account.underWay += pass.bytes;
         pass.account.entered += pass.bytes;
@@ -278,7 +292,7 @@ final class WriteGate {
             }
             stopWaiting(first.pass);
             turn = Math.max(turn, first.pass.turn);
-            enter(first.pass, first.waiter, true);
+            enter(first.pass, first.waiter, true, loop.nowMicros());
         }
     }
 
@@ -286,7 +300,7 @@ final class WriteGate {
         Account next = null;
         for (Account account : backlogged) {
             Pass first = account.queue.element().pass;
-            if ((isLight(first) || hasRoom(account)) && (next == null || first.turn < next.queue.element().pass.turn)) {
+            if ((isLight(first) || hasRoom(account, loop.nowMicros())) && (next == null || first.turn < next.queue.element().pass.turn)) {
                 next = account;
             }
         }

@@ -51,7 +51,7 @@ class BlockFormatsTest {
         BlockFormat format = afterBlocksEvery(1_000);
 
         Block shared = BlockEncoder.encode(
-                batches, any -> true, format, jobs -> jobs.parallelStream().forEach(Runnable::run));
+                batches, format, jobs -> jobs.parallelStream().forEach(Runnable::run));
 
         assertThat(shared).isEqualTo(encode(format));
         assertThat(shared.pieces()).hasSizeGreaterThan(CUTS.length + 1);
@@ -67,7 +67,7 @@ class BlockFormatsTest {
     }
 
     private Block encode(BlockFormat format) {
-        return BlockEncoder.encode(batches, any -> true, format, jobs -> jobs.forEach(Runnable::run));
+        return BlockEncoder.encode(batches, format, jobs -> jobs.forEach(Runnable::run));
     }
 
     private static Batch batchOf(int count) {

@@ -79,8 +79,8 @@ class WriteGateTest {
     void aSessionsBatchesKeepTheirOrderAcrossTables() {
         List<Integer> entered = new ArrayList<>();
         keepSending(FLOOD, 30, MIB);
-        gate.offer(FLOOD, -1, MIB, (pass, waited) -> save(pass, MIB, () -> entered.add(1)));
-        gate.offer(HEALTHY, -1, 10, (pass, waited) -> save(pass, 10, () -> entered.add(2)));
+        gate.offer(FLOOD, -1, MIB, loop.nowMicros(), (pass, waited) -> save(pass, MIB, () -> entered.add(1)));
+        gate.offer(HEALTHY, -1, 10, loop.nowMicros(), (pass, waited) -> save(pass, 10, () -> entered.add(2)));
         world.runFor(1_000_000);
 
         assertThat(entered).containsExactly(1, 2);
@@ -101,7 +101,7 @@ class WriteGateTest {
 
     @Test
     void aBatchThatIsNeverAnsweredDoesNotShutTheGate() {
-        gate.offer(FLOOD, -1, 16 * MIB, (pass, waited) -> {});
+        gate.offer(FLOOD, -1, 16 * MIB, loop.nowMicros(), (pass, waited) -> {});
         List<Long> waits = new ArrayList<>();
         send(FLOOD, MIB, waits::add);
         world.runFor(600_000);
@@ -114,7 +114,7 @@ class WriteGateTest {
         keepSending(FLOOD, 30, MIB);
         List<Pass> entered = new ArrayList<>();
         WriteGate.Waiter waiter = (pass, waited) -> entered.add(pass);
-        gate.offer(FLOOD, -1, MIB, waiter);
+        gate.offer(FLOOD, -1, MIB, loop.nowMicros(), waiter);
         gate.withdraw(waiter::equals);
         world.runFor(1_000_000);
 
@@ -145,13 +145,14 @@ class WriteGateTest {
                 source,
                 ++sessions,
                 bytes,
+ sentAt,
                 (pass, waited) -> save(pass, bytes, () -> onSaved.accept(loop.nowMicros() - sentAt)));
     }
 
     private void save(Pass pass, int bytes, Runnable then) {
         pipeFreeAt = Math.max(pipeFreeAt, loop.nowMicros()) + bytes / BYTES_A_MICRO;
         loop.schedule(pipeFreeAt + latencyMicros - loop.nowMicros(), () -> {
-            gate.leave(pass, true);
+            gate.leave(pass, true, loop.nowMicros());
             then.run();
         });
     }

@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import java.lang.management.ThreadMXBean;
 import braid.host.ComputePool;
 import braid.host.Disk;
 import braid.host.Host;
@@ -23,6 +24,8 @@ public final class RealHost implements Host, AutoCloseable {
     private final String name;
     private final FileDisk disk;
     private final NettyLoop loop;
+    private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final BusyCores busyCores = new BusyCores(Path.of("/proc"));
     private final BusyCores busyCoresAtLength = new BusyCores(Path.of("/proc"));
     private final Map<String, ThreadWorker> workers = new ConcurrentHashMap<>();
@@ -80,9 +83,7 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public CpuTime cpuTime() {
-        long process = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
-        return new CpuTime(
-                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000, process / 1000 / cores());
+        return new CpuTime(threads.getCurrentThreadCpuTime() / 1000, system.getProcessCpuTime() / 1000 / cores());
     }
 
     @Override

@@ -56,7 +56,9 @@ final class ThreadWorker implements ComputePool {
     public void runAll(List<? extends Runnable> jobs, int helpers) {
         int woken = Math.min(Math.min(helpers, threads), jobs.size() - 1);
         if (woken <= 0) {
-            jobs.forEach(Runnable::run);
+            for (Runnable job : jobs) {
+ job.run();
+ }
             return;
         }
         // A task runs once, for whichever thread comes to it first.
