@@ -102,7 +102,7 @@ public final class Shard implements StateMachine {
     private boolean writtenSinceSeal;
     private long stampToClose = Stamps.NONE;
     private long mostGathered;
- private long ledTerm;
+    private long ledTerm;
     /** The term in which the observers take this replica for the leader, or 0. */
     private long servedTerm;
 
@@ -372,7 +372,7 @@ public final class Shard implements StateMachine {
     }
 
     /** Throws if the shard should take no writes for now. That holds for all batches of one message. */
- void requireSound() {
+    void requireSound() {
         if (awaitsIntakes) {
             throw awaitingIntakes();
         }
@@ -398,7 +398,7 @@ public final class Shard implements StateMachine {
     }
 
     Proposer.Arrival arrivalFrom(Link proxy) {
- return proposer.arrivalFrom(proxy);
+        return proposer.arrivalFrom(proxy);
     }
 
     /** Returns the stamp of the last entry that a saved checkpoint has taken the place of. */

@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.shard.write.Proposer;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -57,6 +56,7 @@ import braid.shard.write.BatchValidator;
 import braid.shard.write.DiskSpace;
 import braid.shard.write.LeaderRounds;
 import braid.shard.write.PartitionHeap;
+import braid.shard.write.Proposer;
 import braid.shard.write.WriteRate;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -313,7 +313,9 @@ public final class Shards {
         Proposer.Arrival arrival = null;
         for (Batch batch : batches) {
             try {
-                if (shard == null || arrival == null || shard.id() != batch.shard()) { // A proxy sends each shard's together.
+                if (shard == null
+                        || arrival == null
+                        || shard.id() != batch.shard()) { // A proxy sends each shard's together.
                     arrival = null;
                     shard = led(batch.shard());
                     requireSound(shard);

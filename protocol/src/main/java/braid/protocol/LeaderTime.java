@@ -1,9 +1,9 @@
 package braid.protocol;
 
-import org.jspecify.annotations.Nullable;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A moment by the stopwatch of a shard's leader, which no setting of a clock can move.

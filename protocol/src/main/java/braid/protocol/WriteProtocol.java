@@ -180,7 +180,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeByte(batch.sparse ? 1 : 0);
                 out.writeSigned(batch.recoveries);
                 out.writeSized(batch.token.isEmpty() ? Bytes.EMPTY : Bytes.utf8(batch.token));
- LeaderTime.writeNullable(out, batch.deadline);
+                LeaderTime.writeNullable(out, batch.deadline);
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
                 Records.writeNullable(out, Span.class, batch.span);
@@ -199,7 +199,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readByte() != 0,
                         in.hasRemaining() ? in.readInt() : 0,
                         in.hasRemaining() ? in.readSized().text() : "",
- in.hasRemaining() ? LeaderTime.readNullable(in) : null,
+                        in.hasRemaining() ? LeaderTime.readNullable(in) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
                         in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
                         in.hasRemaining() ? Records.readNullable(in, Span.class) : null,
@@ -450,7 +450,17 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         /** Returns the answer to a batch that has just been saved at a point. */
         public static Ack saving(Batch batch, long[] sequences, LeaderTime now, LogPoint point, long leadMillis) {
             return new Ack(
-                    batch.shard, batch.session, batch.number, point.stamp(), sequences, null, now, leadMillis, point.epoch(), 0, NO_BASES);
+                    batch.shard,
+                    batch.session,
+                    batch.number,
+                    point.stamp(),
+                    sequences,
+                    null,
+                    now,
+                    leadMillis,
+                    point.epoch(),
+                    0,
+                    NO_BASES);
         }
 
         public Ack at(LeaderTime now) {

@@ -7,7 +7,7 @@ public final class ByteReader {
 
     private static final long[] NO_LONGS = {};
 
- private final byte[] array;
+    private final byte[] array;
     private int position;
     private int limit;
     private long decodedBytes;
@@ -108,7 +108,7 @@ public final class ByteReader {
 
     public long[] readLongs() {
         int count = readCount(Long.BYTES);
- long[] values = count == 0 ? NO_LONGS : new long[count];
+        long[] values = count == 0 ? NO_LONGS : new long[count];
         for (int i = 0; i < values.length; i++) {
             values[i] = readSigned();
         }

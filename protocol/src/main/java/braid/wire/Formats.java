@@ -22,10 +22,10 @@ final class Formats {
     private Formats() {}
 
     static Format of(Class<?> type) {
- return BY_CLASS.get(type);
- }
+        return BY_CLASS.get(type);
+    }
 
- static Format of(Type type) {
+    static Format of(Type type) {
         if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
             return new ListFormat(of(list.getActualTypeArguments()[0]));
         }

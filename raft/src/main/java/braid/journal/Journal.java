@@ -46,7 +46,7 @@ public final class Journal {
     private final Disk disk;
     private final Worker worker;
     private final Worker markWorker;
-    
+
     /** Used only by the worker. */
     private final EndMark.Notes notes = new EndMark.Notes();
 

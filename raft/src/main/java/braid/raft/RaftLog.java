@@ -121,7 +121,9 @@ public final class RaftLog {
     }
 
     public Members membersAt(long index) {
-        return index >= membersIndex() ? members : requireNonNull(membersFrom.floorEntry(index)).getValue();
+        return index >= membersIndex()
+                ? members
+                : requireNonNull(membersFrom.floorEntry(index)).getValue();
     }
 
     long membersIndex() {

@@ -1,6 +1,5 @@
 package braid.history;
 
-import java.util.Collection;
 import static braid.model.Invariants.check;
 
 import braid.host.Disk;
@@ -12,6 +11,7 @@ import braid.model.Dates;
 import braid.readiness.Visits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package braid.readiness;
 
 import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /** The partitions whose ids agree above one hexadecimal digit. It has a child for each value of that digit in use, and at least two. */
@@ -12,13 +13,12 @@ final class Branch extends Subtree {
 
     private final @Nullable Subtree[] children = new Subtree[WIDTH];
     private final int shift;
-    
+
     /**
      * All sixteen digits, from the lowest bits up: first the children's, by their last change, and then the unused. Links between the children
      * would cost each change two more cache misses, and the garbage collector their cards.
      */
     private long order = 0xFEDC_BA98_7654_3210L;
-
 
     private long lowest;
     private long highest;

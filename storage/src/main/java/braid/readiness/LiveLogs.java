@@ -1,6 +1,5 @@
 package braid.readiness;
 
-import braid.readiness.RunBuffer.Held;
 import static braid.model.Invariants.check;
 
 import braid.model.PartitionSet;
@@ -9,11 +8,10 @@ import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.Stamps;
 import braid.model.TableStamps;
+import braid.readiness.RunBuffer.Held;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
@@ -142,7 +140,9 @@ public final class LiveLogs {
     /** Returns every piece after a stamp, in stream order: the window to seal. */
     public List<Piece> piecesAfter(long stamp) {
         check(stamp >= forgottenThrough, "runs were forgotten before they were sealed", stamp, forgottenThrough);
-        return runs.piecesFrom(runs.firstAfter(Position.endOf(stamp))).stream().map(Held::piece).toList();
+        return runs.piecesFrom(runs.firstAfter(Position.endOf(stamp))).stream()
+                .map(Held::piece)
+                .toList();
     }
 
     /** Returns the memory that the runs after a stamp take, besides their changes. The same on every replica that has them all. */

@@ -104,7 +104,7 @@ final class ReadinessSet {
                         found -> {
                             int table = PartitionIds.table(found.lowest());
                             if (found.lastStamp > after.of(table)) {
- lasts.merge(table, found.lastStamp, Math::max);
+                                lasts.merge(table, found.lastStamp, Math::max);
                             }
                             return lasts.size() < most;
                         })

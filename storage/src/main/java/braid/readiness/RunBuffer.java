@@ -1,10 +1,10 @@
 package braid.readiness;
 
-import java.util.BitSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**

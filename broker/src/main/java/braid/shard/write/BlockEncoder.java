@@ -1,9 +1,8 @@
 package braid.shard.write;
 
-import org.jspecify.annotations.Nullable;
-import braid.wire.Bytes;
-import braid.host.ComputePool;
 import static java.util.Objects.requireNonNull;
+
+import braid.host.ComputePool;
 import braid.model.ChangeFormat;
 import braid.model.PartitionIds;
 import braid.model.Piece;
@@ -11,11 +10,13 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts batches' changes by partition, and cuts them into pieces. It shares nothing, so any thread can do the work. */
 public final class BlockEncoder {
@@ -58,7 +59,8 @@ public final class BlockEncoder {
 
         @Override
         public void run() {
-            byte[] body = array != null ? array : compresses && length <= SCRATCH_BYTES ? SCRATCH.get() : new byte[length];
+            byte[] body =
+                    array != null ? array : compresses && length <= SCRATCH_BYTES ? SCRATCH.get() : new byte[length];
             Piece.Builder index = new Piece.Builder(Math.min(6 * (to - from), 256) + 10);
             int at = offset;
             for (int rank = from; rank < to; ) {
@@ -74,7 +76,7 @@ public final class BlockEncoder {
     private final List<Batch> batches;
     private final ByteWriter receipts;
     private final int bytes;
- private final ChangeFormat change = new ChangeFormat();
+    private final ChangeFormat change = new ChangeFormat();
 
     /** For each change, its partition and then its index, so that sorting keeps the order within a partition. */
     private long[] order;
@@ -115,8 +117,11 @@ public final class BlockEncoder {
 
     /** Makes a block that lasts, of the batches that pass a test, on this thread. A large one is compressed for storage. */
     public static Block encode(List<Batch> batches, Predicate<Batch> admits, long[] cuts, int compressFrom) {
-        return encode(batches.stream().filter(admits).toList(), new BlockFormat(cuts, compressFrom, true), jobs -> jobs.forEach(Runnable::run));
-}
+        return encode(
+                batches.stream().filter(admits).toList(),
+                new BlockFormat(cuts, compressFrom, true),
+                jobs -> jobs.forEach(Runnable::run));
+    }
 
     /** Makes a block that lasts. {@code runAll} runs jobs that share nothing, on any threads, and returns when they are done. */
     static Block encode(List<Batch> batches, BlockFormat format, Consumer<List<? extends Runnable>> runAll) {

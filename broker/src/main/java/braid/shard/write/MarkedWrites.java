@@ -68,7 +68,8 @@ public final class MarkedWrites {
             if (!isGranted()) {
                 leading.gate.withdraw(waiter -> waiter == this);
             }
-            passes.forEach(pass -> leading.gate.leave(pass, saved, leading.context.loop().nowMicros()));
+            passes.forEach(pass ->
+                    leading.gate.leave(pass, saved, leading.context.loop().nowMicros()));
         }
     }
 
@@ -78,7 +79,12 @@ public final class MarkedWrites {
         try {
             bytesByTable.forEach((table, bytes) -> {
                 long queue = ((long) token.hashCode() << Integer.SIZE) | Integer.toUnsignedLong(table);
-                leading.gate.offer(new WriteGate.Source(token, table), queue, bytes, leading.context.loop().nowMicros(), admission);
+                leading.gate.offer(
+                        new WriteGate.Source(token, table),
+                        queue,
+                        bytes,
+                        leading.context.loop().nowMicros(),
+                        admission);
             });
         } catch (BraidException overloaded) {
             admission.end(false);
@@ -101,8 +107,8 @@ public final class MarkedWrites {
         int bytes = batch.changes().length();
         BlockFormat format = leading.formats.next(shard.watches().cuts.all(), bytes, 1);
         ComputePool cores = leading.context.host().calculator();
-        Supplier<Block> job = () -> BlockEncoder.encode(
-                List.of(batch), format, jobs -> cores.runAll(jobs, format.helpersFor(bytes)));
+        Supplier<Block> job =
+                () -> BlockEncoder.encode(List.of(batch), format, jobs -> cores.runAll(jobs, format.helpersFor(bytes)));
         return format.isQuickToEncode(bytes) ? completedFuture(job.get()) : cores.submit(job::get);
     }
 

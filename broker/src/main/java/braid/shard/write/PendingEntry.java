@@ -14,7 +14,6 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;

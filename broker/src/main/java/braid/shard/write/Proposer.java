@@ -1,6 +1,7 @@
 package braid.shard.write;
 
 import static java.util.Objects.requireNonNull;
+
 import braid.catalog.Catalog;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
@@ -90,9 +91,9 @@ public final class Proposer {
 
         final Arrival arrival;
 
- AtGate(Write write, Arrival arrival) {
- this.write = write;
- this.arrival = arrival;
+        AtGate(Write write, Arrival arrival) {
+            this.write = write;
+            this.arrival = arrival;
         }
 
         Proposer proposer() {
@@ -199,14 +200,15 @@ public final class Proposer {
         LeaderTime now = shard.tenure().now();
         boolean takesChanges = shard.span().takesChanges();
         int mostSessions = shard.writerRoom().mostAtWorkIn(shard);
- int bytes = 0;
- while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
+        int bytes = 0;
+        while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
             Write write = gathered.remove();
             bytes += weightOf(write.batch);
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
             write.refusal = LogEntrance.refusalOf(shard, leading.context.catalog(), write.batch, now);
-            if (write.refusal == null && takesChanges) { write.refusal = shard.writerRoom().refusalOf(shard, write.batch, mostSessions);
+            if (write.refusal == null && takesChanges) {
+                write.refusal = shard.writerRoom().refusalOf(shard, write.batch, mostSessions);
             }
             write.fresh = write.refusal == null && takesChanges && isNext(write.batch);
             Span span = write.batch.span();
@@ -387,7 +389,7 @@ public final class Proposer {
         LeaderTime now = shard.tenure().now();
         LogPoint end = LossJudge.endOf(shard);
         long lead = shard.dates().leadAt(end.stamp());
- int saved = 0;
+        int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
             write.fresh &= refusal == null;

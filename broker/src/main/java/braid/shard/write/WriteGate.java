@@ -246,11 +246,9 @@ final class WriteGate {
     }
 
     private boolean hasRoom(Account account, long now) {
- long bytes = now < tightUntil ? window.bytes() : Math.max(window.bytes(), leastWithoutLight);
+        long bytes = now < tightUntil ? window.bytes() : Math.max(window.bytes(), leastWithoutLight);
         return FairShare.admits(account.underWay, Math.min(bytes, HeapShare.WRITES_UNDER_WAY.of(heap)) - underWay);
     }
-
-    
 
     private void enter(Pass pass, Waiter waiter, boolean hasWaited, long now) {
         pass.account.wasHeldBack |= now - pass.since > NOTICED_MICROS;
@@ -300,7 +298,8 @@ final class WriteGate {
         Account next = null;
         for (Account account : backlogged) {
             Pass first = account.queue.element().pass;
-            if ((isLight(first) || hasRoom(account, loop.nowMicros())) && (next == null || first.turn < next.queue.element().pass.turn)) {
+            if ((isLight(first) || hasRoom(account, loop.nowMicros()))
+                    && (next == null || first.turn < next.queue.element().pass.turn)) {
                 next = account;
             }
         }

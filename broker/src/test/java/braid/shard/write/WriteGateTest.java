@@ -145,7 +145,7 @@ class WriteGateTest {
                 source,
                 ++sessions,
                 bytes,
- sentAt,
+                sentAt,
                 (pass, waited) -> save(pass, bytes, () -> onSaved.accept(loop.nowMicros() - sentAt)));
     }
 

@@ -1,6 +1,5 @@
 package braid.host.real;
 
-import java.lang.management.ThreadMXBean;
 import braid.host.ComputePool;
 import braid.host.Disk;
 import braid.host.Host;
@@ -12,6 +11,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

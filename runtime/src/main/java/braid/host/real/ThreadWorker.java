@@ -57,8 +57,8 @@ final class ThreadWorker implements ComputePool {
         int woken = Math.min(Math.min(helpers, threads), jobs.size() - 1);
         if (woken <= 0) {
             for (Runnable job : jobs) {
- job.run();
- }
+                job.run();
+            }
             return;
         }
         // A task runs once, for whichever thread comes to it first.
