@@ -54,8 +54,12 @@ record EndMark(long segment, long length, boolean onlyCopy) {
 
         /** Comes before a {@link EndMark#save}, which may replace the file. */
         void close() {
-            try (var unused = file) {
-                file = null;
+            Disk.File open = file;
+            file = null;
+            try {
+                if (open != null) {
+                    open.close();
+                }
             } catch (IOException failure) {
                 // Nothing that was written counts as saved.
             }
