@@ -24,9 +24,12 @@ public final class Sequencer {
         Piece append(long stamp, Piece unnumbered);
     }
 
-    private long[] sequences = new long[0];
+    /** The changes' sequence numbers in the order of the pieces, and each change's place there in the order of the batches. */
+    private long[] byRank = {};
 
-    /** Where each batch's sequence numbers begin. */
+    private int[] rankOf = {};
+
+    /** Where each batch's changes begin. */
     private int[] starts = new int[0];
 
     public void apply(long stamp, Block block, ProducerStates sessions, Logs logs) {
@@ -61,10 +64,25 @@ public final class Sequencer {
             }
         }
         Block block = BlockEncoder.encode(fresh, admitted -> true, new long[0], Integer.MAX_VALUE);
-        apply(stamp, block, logs, (i, head, kept, count) -> receipts.get(i).fill(head.number, sequences, starts[i]));
+        apply(stamp, block, logs, (i, head, kept, count) -> receipts.get(i).fill(head.number, sequencesOf(i), 0));
     }
 
-    private record Head(long session, long number, long acknowledged, int checksum) {}
+    /** What a block says of one batch after another. */
+    private static final class Head {
+        long session;
+        long number;
+        long acknowledged;
+        int checksum;
+        int changes;
+
+        void read(ByteReader in) {
+            session = in.readFixed(Long.BYTES);
+            number = in.readVarint();
+            acknowledged = number - in.readSigned();
+            checksum = (int) in.readFixed(Integer.BYTES);
+            changes = (int) in.readVarint();
+        }
+    }
 
     private interface Saver {
         /** Takes a batch of the block, with the {@code count} numbers that its receipt must keep. */
@@ -72,25 +90,26 @@ public final class Sequencer {
     }
 
     private void apply(long stamp, Block block, Logs logs, Saver saver) {
-        ByteReader in = block.receipts().reader();
+        ByteReader ranks = block.receipts().reader();
+        Head head = new Head();
         starts = new int[block.batches() + 1];
-        Head[] heads = new Head[block.batches()];
-        for (int i = 0; i < heads.length; i++) {
-            long session = in.readFixed(Long.BYTES);
-            long number = in.readVarint();
-            heads[i] = new Head(session, number, number - in.readSigned(), (int) in.readFixed(Integer.BYTES));
-            starts[i + 1] = starts[i] + (int) in.readVarint();
+        int mostChanges = 0;
+        for (int i = 0; i < block.batches(); i++) {
+            head.read(ranks);
+            starts[i + 1] = starts[i] + head.changes;
+            mostChanges = Math.max(mostChanges, head.changes);
         }
-        BitSet beginsRun = new BitSet();
-        long[] byRank = number(stamp, block.pieces(), starts[heads.length], logs, beginsRun);
-        sequences = new long[byRank.length];
+        BitSet beginsRun = new BitSet(starts[block.batches()]);
+        byRank = number(stamp, block.pieces(), starts[block.batches()], logs, beginsRun);
+        rankOf = new int[byRank.length];
         int[] batchByRank = new int[byRank.length];
-        long[] kept = new long[byRank.length];
-        for (int i = 0; i < heads.length; i++) {
+        long[] kept = new long[mostChanges];
+        ByteReader heads = block.receipts().reader();
+        for (int i = 0; i < block.batches(); i++) {
             int count = 0;
             for (int change = starts[i]; change < starts[i + 1]; change++) {
-                int rank = (int) in.readVarint();
-                sequences[change] = byRank[rank];
+                int rank = (int) ranks.readVarint();
+                rankOf[change] = rank;
                 batchByRank[rank] = i;
                 if (beginsRun.get(rank) || batchByRank[rank - 1] != i) {
                     kept[count++] = byRank[rank];
@@ -99,7 +118,8 @@ public final class Sequencer {
             if (count < starts[i + 1] - starts[i]) {
                 kept[count++] = Receipts.ONLY_FIRSTS;
             }
-            saver.save(i, heads[i], kept, count);
+            head.read(heads);
+            saver.save(i, head, kept, count);
         }
     }
 
@@ -110,7 +130,11 @@ public final class Sequencer {
 
     /** Returns the sequence numbers of a batch of the block, by its place there. */
     public long[] sequencesOf(int batch) {
-        return Arrays.copyOfRange(sequences, starts[batch], starts[batch + 1]);
+        long[] sequences = new long[starts[batch + 1] - starts[batch]];
+        for (int i = 0; i < sequences.length; i++) {
+            sequences[i] = byRank[rankOf[starts[batch] + i]];
+        }
+        return sequences;
     }
 
     private static long[] number(long stamp, List<Piece> pieces, int changes, Logs logs, BitSet beginsRun) {

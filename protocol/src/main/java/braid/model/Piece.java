@@ -226,6 +226,11 @@ public record Piece(
         return isCompressed() ? this : compressedWith(Codec.LZ4);
     }
 
+    /** Returns a reader of the runs' changes, in an array of their own if they must be expanded. */
+    public ByteReader open() {
+        return isCompressed() ? open(new byte[expandedBytes()], 0) : body.reader();
+    }
+
     /** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */
     public ByteReader open(byte[] buffer, int offset) {
         Codec codec = isCompressed() ? Codec.of(packing - 1) : Codec.PLAIN;
@@ -330,7 +335,7 @@ public record Piece(
         if (!hasAny(wanted)) {
             return;
         }
-        ByteReader in = open(new byte[expandedBytes()], 0);
+        ByteReader in = open();
         for (RunIndex run = runIndex(); run.next(); ) {
             Bytes bytes = in.readRaw(run.length());
             if (wanted.test(run)) {

@@ -3,7 +3,6 @@ package braid.protocol;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A moment by the stopwatch of a shard's leader, which no setting of a clock can move.
@@ -27,23 +26,4 @@ public record LeaderTime(int tenure, long millis) {
             return new LeaderTime(in.readInt(), in.readSigned());
         }
     };
-
-    /** Writes what {@link braid.wire.Records#writeNullable} would, without looking the format up for each batch. */
-    static void writeNullable(ByteWriter out, @Nullable LeaderTime time) {
-        out.writeByte(time == null ? 0 : 1);
-        if (time != null) {
-            out.writeByte(ByteWriter.signedBytes(time.tenure) + ByteWriter.signedBytes(time.millis));
-            FIELDS.write(out, time);
-        }
-    }
-
-    static @Nullable LeaderTime readNullable(ByteReader in) {
-        if (in.readByte() == 0) {
-            return null;
-        }
-        int outer = in.enter();
-        LeaderTime time = FIELDS.read(in);
-        in.leave(outer);
-        return time;
-    }
 }

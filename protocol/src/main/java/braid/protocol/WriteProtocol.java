@@ -180,7 +180,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeByte(batch.sparse ? 1 : 0);
                 out.writeSigned(batch.recoveries);
                 out.writeSized(batch.token.isEmpty() ? Bytes.EMPTY : Bytes.utf8(batch.token));
-                LeaderTime.writeNullable(out, batch.deadline);
+                Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
                 Records.writeNullable(out, Span.class, batch.span);
@@ -199,7 +199,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readByte() != 0,
                         in.hasRemaining() ? in.readInt() : 0,
                         in.hasRemaining() ? in.readSized().text() : "",
-                        in.hasRemaining() ? LeaderTime.readNullable(in) : null,
+                        in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
                         in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
                         in.hasRemaining() ? Records.readNullable(in, Span.class) : null,
@@ -419,7 +419,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(ack.stamp);
                 out.writeLongs(ack.sequences);
                 Records.writeNullable(out, Failure.class, ack.failure);
-                LeaderTime.writeNullable(out, ack.time);
+                Records.writeNullable(out, LeaderTime.class, ack.time);
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
                 out.writeSigned(ack.offsetBase);
@@ -435,7 +435,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readLongs(),
                         Records.readNullable(in, Failure.class),
-                        LeaderTime.readNullable(in),
+                        Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
                         in.readInt(),
                         in.readSigned(),

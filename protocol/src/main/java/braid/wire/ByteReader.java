@@ -168,14 +168,14 @@ public final class ByteReader {
     }
 
     /** Narrows the reader to the next sized part, and returns what {@link #leave} needs to widen it again. */
-    public int enter() {
+    int enter() {
         int length = readLength();
         int outer = limit;
         limit = position + length;
         return outer;
     }
 
-    public void leave(int outer) {
+    void leave(int outer) {
         position = limit;
         limit = outer;
     }

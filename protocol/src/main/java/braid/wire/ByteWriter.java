@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing array. Fixed-width numbers are big-endian; varints hold seven bits a byte, lowest first. */
 public final class ByteWriter {
+ public static final int MOST_VARINT_BYTES = 10;
+
+
     private static final int KEPT_BYTES = 4 << 20;
 
     /** Below this, to copy bytes costs less than to list them. */
@@ -25,12 +28,12 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity) {
-        this(capacity, null, 0);
+        this(new byte[capacity], null, 0);
     }
 
-    private ByteWriter(int capacity, @Nullable List<Shared> shared, int sharedFromBytes) {
+    private ByteWriter(byte[] array, @Nullable List<Shared> shared, int sharedFromBytes) {
         this.sharedFromBytes = sharedFromBytes;
-        this.array = new byte[capacity];
+        this.array = array;
         this.shared = shared;
     }
 
@@ -41,7 +44,14 @@ public final class ByteWriter {
 
     /** Does the same for all such bytes from a size on. */
     public static ByteWriter gathering(int fromBytes) {
-        return new ByteWriter(128, new ArrayList<>(), fromBytes);
+        return new ByteWriter(new byte[128], new ArrayList<>(), fromBytes);
+    }
+
+    /** Returns a writer that goes on at an index of an array. It must have room for all, and for a varint {@link #MOST_VARINT_BYTES}. */
+    public static ByteWriter into(byte[] array, int at) {
+        ByteWriter writer = new ByteWriter(array, null, 0);
+        writer.size = at;
+        return writer;
     }
 
     public int size() {
@@ -106,26 +116,18 @@ public final class ByteWriter {
     }
 
     public void writeVarint(long value) {
-        if (array.length - size < 10) {
-            reserve(10);
+        if (array.length - size < MOST_VARINT_BYTES) {
+            reserve(MOST_VARINT_BYTES);
         }
-        size = putVarint(array, size, value);
-    }
-
-    private static int putVarint(byte[] into, int from, long value) {
-        int at = from;
+        byte[] into = array;
+        int at = size;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
             into[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
         into[at] = (byte) rest;
-        return at + 1;
-    }
-
-    /** Does as {@link #writeSigned} in an array that has room, and returns the index after the number. */
-    public static int putSigned(byte[] into, int at, long value) {
-        return putVarint(into, at, folded(value));
+        size = at + 1;
     }
 
     /** Returns how many bytes {@link #writeSigned} takes for a number. */

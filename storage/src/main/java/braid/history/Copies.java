@@ -1,5 +1,6 @@
 package braid.history;
 
+import org.agrona.collections.Long2LongHashMap;
 import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -174,7 +175,7 @@ public final class Copies {
         int open = view.openWindows(start);
         List<Extent> windows = HistoryFile.use(
                 archive.disk(), shard, start, file -> file.soundWindows(open < 0 ? Summary.MAX_WINDOWS : open));
-        Summary summary = Summary.of(shard, start, windows, Collections.emptySortedMap());
+        Summary summary = Summary.of(shard, start, windows, new Long2LongHashMap(0));
         boolean ended =
                 open < 0 && summary.through() > stamp && Arrays.binarySearch(view.starts(), summary.through()) >= 0;
         return new Shape(view, new Outline(start, summary.ends(), ended, !ended), summary.offsets());

@@ -1,5 +1,6 @@
 package braid.history;
 
+import org.agrona.collections.Long2LongHashMap;
 import braid.host.Disk;
 import braid.journal.KeptSegments;
 import braid.model.PartitionIds;
@@ -259,14 +260,14 @@ final class HistoryFile implements Closeable {
     /** Does the same, and makes their summary. */
     Contents contents(int count) throws IOException {
         List<Extent> windows = new ArrayList<>();
-        TreeMap<Long, Long> masks = new TreeMap<>();
+        Long2LongHashMap masks = new Long2LongHashMap(0);
         TreeMap<Integer, Long> bytesByTable = new TreeMap<>();
         List<PartitionSet> removed = new ArrayList<>();
         follow(wholeHeader().length(), count, windows, (directory, index) -> {
-            for (WindowDirectory.Entry entry : directory.entries()) {
-                masks.merge(entry.partition(), 1L << index, (a, b) -> a | b);
-            }
             for (WindowDirectory.Block block : directory.blocks()) {
+                for (WindowDirectory.Entry entry : block.entries()) {
+                    masks.put(entry.partition(), masks.get(entry.partition()) | (1L << index));
+                }
                 bytesByTable.merge(
                         block.table(),
                         block.totalBytes()

@@ -1,5 +1,6 @@
 package braid.history;
 
+import org.agrona.collections.Long2LongHashMap;
 import braid.model.PartitionSet;
 import braid.readiness.Visits;
 import java.util.Arrays;
@@ -29,14 +30,15 @@ record Summary(
         long[] removedBounds) {
     static final int MAX_WINDOWS = Long.SIZE;
 
-    static Summary of(int shard, long start, List<Extent> windows, SortedMap<Long, Long> masks) {
+    static Summary of(int shard, long start, List<Extent> windows, Long2LongHashMap masks) {
+ long[] partitions = masks.keySet().stream().mapToLong(id -> id).sorted().toArray();
         return new Summary(
                 shard,
                 start,
                 windows.stream().mapToLong(Extent::through).toArray(),
                 windows.stream().mapToLong(Extent::offset).toArray(),
-                masks.keySet().stream().mapToLong(id -> id).toArray(),
-                masks.values().stream().mapToLong(mask -> mask).toArray(),
+                partitions,
+ Arrays.stream(partitions).map(masks::get).toArray(),
                 new int[0],
                 new long[0],
                 new long[0]);

@@ -116,42 +116,26 @@ final class WindowEncoder {
     }
 
     private void addByPartition(List<Logged> pieces) {
-        Long2ObjectHashMap<List<Run>> byPartition = new Long2ObjectHashMap<>();
-        for (Logged logged : pieces) {
-            Background.giveWay();
-            for (Run run : Piece.runsOf(List.of(logged.piece))) {
-                byPartition
-                        .computeIfAbsent(run.partition(), (long partition) -> new ArrayList<>())
-                        .add(run);
-            }
-        }
-        long[] partitions = byPartition.keySet().stream().mapToLong(id -> id).toArray();
-        Arrays.sort(partitions);
-        for (long partition : partitions) {
-            add(partition, byPartition.get(partition));
+        RunsByPartition runs = new RunsByPartition(pieces.stream().map(Logged::piece).toList());
+        for (RunsByPartition.Log log : runs.logs()) {
+            add(log, runs);
         }
         endBlock();
     }
 
-    private void add(long partition, List<Run> log) {
-        long bytes = 0;
-        for (Run run : log) {
-            bytes += run.changes().length();
-        }
-        if (!entries.isEmpty() && raw.size() + bytes > BLOCK_BYTES) {
+    private void add(RunsByPartition.Log log, RunsByPartition runs) {
+        if (!entries.isEmpty() && raw.size() + log.bytes > BLOCK_BYTES) {
             endBlock();
         }
         int start = raw.size();
         long stamp = after;
-        for (Run run : log) {
-            raw.writeVarint(run.stamp() - stamp);
-            raw.writeVarint(run.count());
-            raw.writeSized(run.changes());
-            stamp = run.stamp();
+        for (int row = log.firstRow; row != RunsByPartition.NONE; row = runs.next(row)) {
+            raw.writeVarint(runs.stamp(row) - stamp);
+            raw.writeVarint(runs.count(row));
+            raw.writeSized(runs.changes(row));
+            stamp = runs.stamp(row);
         }
-        long lastSequence = log.get(log.size() - 1).lastSequence();
-        long changes = lastSequence - log.get(0).firstSequence() + 1;
-        entries.add(new Entry(partition, stamp, lastSequence, changes, raw.size() - start));
+        entries.add(new Entry(log.partition, stamp, log.lastSequence, log.changes, raw.size() - start));
     }
 
     private void endBlock() {

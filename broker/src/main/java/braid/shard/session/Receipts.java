@@ -137,15 +137,16 @@ public final class Receipts {
             length += ByteWriter.signedBytes(sequences[i]);
         }
         row -= first;
-        makeRoom(length);
+        makeRoom(length + ByteWriter.MOST_VARINT_BYTES);
         row += first;
         int at = row + SEQUENCES;
         if (row != last) {
             System.arraycopy(rows, at, rows, at + length, end - at);
             last += length;
         }
-        for (int i = from; i < to; i++) {
-            at = ByteWriter.putSigned(rows, at, sequences[i]);
+        ByteWriter packed = ByteWriter.into(rows, at);
+ for (int i = from; i < to; i++) {
+ packed.writeSigned(sequences[i]);
         }
         INT.set(rows, row + LENGTH, length);
         end += length;

@@ -62,11 +62,9 @@ public final class BlockEncoder {
             byte[] body =
                     array != null ? array : compresses && length <= SCRATCH_BYTES ? SCRATCH.get() : new byte[length];
             Piece.Builder index = new Piece.Builder(Math.min(6 * (to - from), 256) + 10);
-            int at = offset;
+            ByteWriter out = ByteWriter.into(body, offset);
             for (int rank = from; rank < to; ) {
-                int next = firstRankFrom(partitionAt(rank) + 1, rank);
-                at = addRun(rank, next, index, body, at);
-                rank = next;
+                rank = addRun(rank, index, out);
             }
             Piece raw = index.build(new Bytes(body, offset, length));
             piece = compresses ? raw.compressed() : raw;
@@ -240,19 +238,20 @@ public final class BlockEncoder {
         return length;
     }
 
-    /** Adds the run between two ranks at an index of a body, and returns the index after it. */
-    private int addRun(int first, int end, Piece.Builder index, byte[] body, int start) {
-        int to = start;
-        for (int rank = first; rank < end; rank++) {
+    /** Adds the run that begins at a rank, and returns the rank after it. */
+    private int addRun(int first, Piece.Builder index, ByteWriter body) {
+        long partition = partitionAt(first);
+        int start = body.size();
+        int rank = first;
+        for (; rank < count && partitionAt(rank) == partition; rank++) {
             int at = 3 * indexAt(rank);
-            System.arraycopy(batches.get(places[at]).changes().array(), places[at + 1], body, to, places[at + 2]);
-            to += places[at + 2];
+            body.writeRaw(batches.get(places[at]).changes().array(), places[at + 1], places[at + 2]);
             if (indexAt(rank) < timestamps.length && timestamps[indexAt(rank)] != 0) {
                 index.noteTimestamp(timestamps[indexAt(rank)]);
             }
         }
-        index.add(0, partitionAt(first), 0, end - first, to - start);
-        return to;
+        index.add(0, partition, 0, rank - first, body.size() - start);
+        return rank;
     }
 
     /** Returns the first id after a partition that has another table or other readers. */
