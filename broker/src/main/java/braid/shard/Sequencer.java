@@ -10,7 +10,6 @@ import braid.shard.session.Receipts;
 import braid.shard.write.BlockEncoder;
 import braid.wire.ByteReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 

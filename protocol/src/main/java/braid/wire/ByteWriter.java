@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing array. Fixed-width numbers are big-endian; varints hold seven bits a byte, lowest first. */
 public final class ByteWriter {
- public static final int MOST_VARINT_BYTES = 10;
-
+    public static final int MOST_VARINT_BYTES = 10;
 
     private static final int KEPT_BYTES = 4 << 20;
 

@@ -1,17 +1,16 @@
 package braid.history;
 
-import org.agrona.collections.Long2LongHashMap;
 import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows

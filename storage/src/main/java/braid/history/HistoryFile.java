@@ -1,6 +1,5 @@
 package braid.history;
 
-import org.agrona.collections.Long2LongHashMap;
 import braid.host.Disk;
 import braid.journal.KeptSegments;
 import braid.model.PartitionIds;
@@ -22,6 +21,7 @@ import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

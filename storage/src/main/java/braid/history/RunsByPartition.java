@@ -32,7 +32,7 @@ final class RunsByPartition {
     /** One partition's runs. */
     static final class Log {
         final long partition;
-        
+
         long lastSequence;
         long changes;
         long bytes;
@@ -110,7 +110,7 @@ final class RunsByPartition {
                 rows[log.lastRow + NEXT] = end;
             }
             log.lastRow = end;
-            
+
             log.lastSequence = run.lastSequence();
             log.changes += run.count();
             log.bytes += run.length();

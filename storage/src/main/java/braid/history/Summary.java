@@ -1,11 +1,11 @@
 package braid.history;
 
-import org.agrona.collections.Long2LongHashMap;
 import braid.model.PartitionSet;
 import braid.readiness.Visits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The readiness set of one file: for each partition in it, the windows that hold some of its changes. A reader whose
@@ -31,14 +31,14 @@ record Summary(
     static final int MAX_WINDOWS = Long.SIZE;
 
     static Summary of(int shard, long start, List<Extent> windows, Long2LongHashMap masks) {
- long[] partitions = masks.keySet().stream().mapToLong(id -> id).sorted().toArray();
+        long[] partitions = masks.keySet().stream().mapToLong(id -> id).sorted().toArray();
         return new Summary(
                 shard,
                 start,
                 windows.stream().mapToLong(Extent::through).toArray(),
                 windows.stream().mapToLong(Extent::offset).toArray(),
                 partitions,
- Arrays.stream(partitions).map(masks::get).toArray(),
+                Arrays.stream(partitions).map(masks::get).toArray(),
                 new int[0],
                 new long[0],
                 new long[0]);

@@ -6,13 +6,11 @@ import braid.host.Background;
 import braid.journal.RecordAddress;
 import braid.model.PartitionIds;
 import braid.model.Piece;
-import braid.model.Run;
 import braid.model.RunIndex;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Codec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +114,8 @@ final class WindowEncoder {
     }
 
     private void addByPartition(List<Logged> pieces) {
-        RunsByPartition runs = new RunsByPartition(pieces.stream().map(Logged::piece).toList());
+        RunsByPartition runs =
+                new RunsByPartition(pieces.stream().map(Logged::piece).toList());
         for (RunsByPartition.Log log : runs.logs()) {
             add(log, runs);
         }

@@ -145,8 +145,8 @@ public final class Receipts {
             last += length;
         }
         ByteWriter packed = ByteWriter.into(rows, at);
- for (int i = from; i < to; i++) {
- packed.writeSigned(sequences[i]);
+        for (int i = from; i < to; i++) {
+            packed.writeSigned(sequences[i]);
         }
         INT.set(rows, row + LENGTH, length);
         end += length;
