@@ -38,11 +38,7 @@ public final class Records {
     }
 
     public static <T> void writeList(ByteWriter out, Class<T> type, List<T> list) {
-        if (list.isEmpty()) {
-            out.writeVarint(0);
-        } else {
-            new ListFormat(Formats.of(type)).write(out, list);
-        }
+        new ListFormat(Formats.of(type)).write(out, list);
     }
 
     @SuppressWarnings("unchecked") // A type's format reads only that type.
