@@ -6,11 +6,11 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows
@@ -174,7 +174,7 @@ public final class Copies {
         int open = view.openWindows(start);
         List<Extent> windows = HistoryFile.use(
                 archive.disk(), shard, start, file -> file.soundWindows(open < 0 ? Summary.MAX_WINDOWS : open));
-        Summary summary = Summary.of(shard, start, windows, Collections.emptySortedMap());
+        Summary summary = Summary.of(shard, start, windows, new Long2LongHashMap(0));
         boolean ended =
                 open < 0 && summary.through() > stamp && Arrays.binarySearch(view.starts(), summary.through()) >= 0;
         return new Shape(view, new Outline(start, summary.ends(), ended, !ended), summary.offsets());
