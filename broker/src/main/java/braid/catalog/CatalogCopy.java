@@ -728,7 +728,8 @@ public final class CatalogCopy implements Catalog {
             slow = all(Schema.SLOW, "").stream().map(Schema.Slow::node).collect(Collectors.toSet());
         } else if (key.startsWith(Loan.KIND.prefix())) {
             loans.compute(
-                    Integer.parseInt(key.substring(Loan.KIND.prefix().length())), (shard, old) -> get(Loan.KIND, shard));
+                    Integer.parseInt(key.substring(Loan.KIND.prefix().length())),
+                    (shard, old) -> get(Loan.KIND, shard));
         } else if (key.startsWith(Schema.RECOVERY.prefix())) {
             recoveries = all(Schema.RECOVERY, "").stream()
                     .sorted(Comparator.comparingInt(Forced::number))

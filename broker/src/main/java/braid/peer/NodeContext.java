@@ -1,6 +1,5 @@
 package braid.peer;
 
-import java.util.stream.Stream;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
@@ -11,6 +10,7 @@ import braid.link.TickClock;
 import braid.model.Feed;
 import braid.model.View;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What every part of a node is handed. */
 public record NodeContext(
@@ -72,7 +72,8 @@ public record NodeContext(
     }
 
     private Stream<Integer> preferredLeaders() {
-        return catalog.shardMap().now().shards().stream().flatMap(shard -> catalog.replicasOf(shard).stream().limit(1));
+        return catalog.shardMap().now().shards().stream()
+                .flatMap(shard -> catalog.replicasOf(shard).stream().limit(1));
     }
 
     /** Returns how long busy senders batch. */

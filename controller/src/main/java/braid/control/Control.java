@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.placement.LeaderLoans;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.founding.CatalogDiscovery;
@@ -24,6 +23,7 @@ import braid.peer.NodeContext;
 import braid.placement.Balancer;
 import braid.placement.FailureDetector;
 import braid.placement.LeaderHandover;
+import braid.placement.LeaderLoans;
 import braid.placement.MoveOrders;
 import braid.placement.NodeLifecycle;
 import braid.placement.PartitionRoom;

@@ -1,9 +1,9 @@
 package braid.metadata;
 
-import braid.catalog.Loan;
 import braid.catalog.Catalog;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
+import braid.catalog.Loan;
 import braid.catalog.Schema.Card;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;

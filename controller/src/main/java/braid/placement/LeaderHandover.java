@@ -150,7 +150,8 @@ public final class LeaderHandover {
     }
 
     private int preferredFor(Holding holding) {
-        return catalog.slowLast(holding.isMoving() ? holding.target() : catalog.leaderFirst(holding)).get(0);
+        return catalog.slowLast(holding.isMoving() ? holding.target() : catalog.leaderFirst(holding))
+                .get(0);
     }
 
     private boolean isFit(ReplicaStatus leader, int node) {

@@ -68,7 +68,8 @@ public final class LeaderLoans {
     private void look() {
         int own = ownPercent.getAsInt();
         boolean borrows = catalog.loans().stream().anyMatch(loan -> loan.borrower() == context.self());
-        if ((own < LoanPolicy.FULL_PERCENT && !borrows) || AdoptedVersion.in(catalog) < NeededVersion.declaredOn(Loan.class)) {
+        if ((own < LoanPolicy.FULL_PERCENT && !borrows)
+                || AdoptedVersion.in(catalog) < NeededVersion.declaredOn(Loan.class)) {
             looksWithAChoice = 0;
         } else if (!looking) {
             looking = true;
@@ -111,7 +112,10 @@ public final class LeaderLoans {
         looksWithAChoice = chosen.isEmpty() ? 0 : looksWithAChoice + 1;
         if (looksWithAChoice >= (ownPercent.getAsInt() >= LoanPolicy.FULL_PERCENT ? LOOKS_TO_LEND : LOOKS_TO_RETURN)) {
             looksWithAChoice = 0;
-            LOG.info("Passing the lead of shards to other nodes, {}. The nodes' loads in percent are {}", chosen, percents);
+            LOG.info(
+                    "Passing the lead of shards to other nodes, {}. The nodes' loads in percent are {}",
+                    chosen,
+                    percents);
             List<Loan> loans = new ArrayList<>();
             chosen.forEach((shard, node) -> loans.add(new Loan(shard, node)));
             var unused = context.leaders().callOnce(new Lend(loans)); // If it fails, a later look repeats it.
@@ -121,7 +125,9 @@ public final class LeaderLoans {
     /** A loan to the preferred leader ends the one before. Those that moves have overtaken go too. */
     private void record(Draft draft, List<Loan> loans) {
         Map<Integer, Loan> wanted = new HashMap<>();
-        catalog.all(Loan.KIND, "").stream().filter(loan -> !stands(loan)).forEach(loan -> wanted.put(loan.shard(), loan));
+        catalog.all(Loan.KIND, "").stream()
+                .filter(loan -> !stands(loan))
+                .forEach(loan -> wanted.put(loan.shard(), loan));
         loans.forEach(loan -> wanted.put(loan.shard(), loan));
         wanted.forEach((shard, loan) -> {
             if (stands(loan)) {

@@ -220,7 +220,8 @@ final class Progress {
     }
 
     private void send(List<Entry> entries, boolean inTouch, long vouch, boolean atLeisure) {
-        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue, vouch);
+        Append append =
+                new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue, vouch);
         if (atLeisure) {
             self.sendAtLeisure(node, incarnation, append);
         } else {

@@ -1,7 +1,7 @@
 package braid.raft;
 
-import braid.wire.Since;
 import braid.wire.Fields;
+import braid.wire.Since;
 import braid.wire.Tag;
 import java.util.List;
 
@@ -83,7 +83,13 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      */
     @Tag(5)
     public record Append(
-            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck, @Since(9) long vouched)
+            LogPosition previous,
+            List<Entry> entries,
+            long commit,
+            long trustIndex,
+            boolean inTouch,
+            boolean wantsAck,
+            @Since(9) long vouched)
             implements Body {
         static final Fields<Append> FIELDS = RaftFields.APPEND;
     }

@@ -371,7 +371,8 @@ final class HostedReplica implements Replica {
     private void settleConfirmations() {
         for (Confirmation next = confirmations.peek(); next != null; next = confirmations.peek()) {
             boolean leads = isLeader() && next.term == term();
-            if (leads && (next.round > raft.confirmedRound() || Math.max(next.index, raft.confirmedCommit()) > applied)) {
+            if (leads
+                    && (next.round > raft.confirmedRound() || Math.max(next.index, raft.confirmedCommit()) > applied)) {
                 return;
             }
             confirmations.remove().result.complete(leads);

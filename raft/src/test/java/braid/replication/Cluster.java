@@ -1,7 +1,7 @@
 package braid.replication;
 
-import braid.link.LinkProtocol;
 import braid.host.Loop;
+import braid.link.LinkProtocol;
 import braid.raft.Budgets;
 import braid.raft.Members;
 import braid.replication.ReplicationProtocol.PeerMessage;

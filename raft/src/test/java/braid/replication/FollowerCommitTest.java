@@ -77,7 +77,8 @@ class FollowerCommitTest {
     void anUntrustedFollowerCommitsNothingByItself() {
         cluster.crash(B);
         cluster.write("missed");
-        cluster.wires.sift(A, B, body -> body instanceof Append append && !append.entries().isEmpty());
+        cluster.wires.sift(
+                A, B, body -> body instanceof Append append && !append.entries().isEmpty());
         cluster.start(B);
         cluster.run(500);
         List<Long> vouched = vouchedTo(B);
