@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.wire.Since;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Body;
@@ -40,8 +41,13 @@ final class RaftFields {
             out.writeSigned(append.trustIndex());
             out.writeByte(append.inTouch() ? 1 : 0);
             out.writeByte(append.wantsAck() ? 1 : 0);
-            if (append.vouched() != 0) {
-                out.writeSigned(append.vouched());
+            writeVouched(out, append.vouched());
+        }
+
+        @Since(9)
+        private void writeVouched(ByteWriter out, long vouched) {
+            if (vouched != 0) {
+                out.writeSigned(vouched);
             }
         }
 

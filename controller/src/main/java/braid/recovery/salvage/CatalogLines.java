@@ -67,6 +67,7 @@ public final class CatalogLines {
             "eras/",
             "first-token/",
             "ids/",
+            "loan/",
             "moved/",
             "moving/",
             "node/",
