@@ -17,7 +17,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519, 1755 to 1758, and 2151 to 2159. */
+/** What nodes say to each other about latest values and snapshots. Tags 1483 to 1519, 1755 to 1758, 2151 to 2159, 2640 and 2641. */
 public final class CompactionProtocol implements Vocabulary.Protocol {
     /**
      * Has a shard keep what a snapshot of some tables needs that starts about now, and no lower than a stamp from another shard.
@@ -61,6 +61,15 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
     /** Rows, and where the next read begins unless nothing is left. */
     @Tag(1487)
     public record SnapshotRows(List<Piece> pieces, @Nullable Position reached) implements Message {}
+
+    /** Asks whether a key that starts with some text has a value now. The shard must have closed a stamp. It reserves no snapshot. */
+    @Since(9)
+    @Tag(2640)
+    public record FindValue(int shard, long partition, String prefix, long closed) implements ToShard<ValueFound> {}
+
+    @Since(9)
+    @Tag(2641)
+    public record ValueFound(boolean exists) implements Message {}
 
     @Tag(1488)
     public record ListValueTroubles() implements Request<ValueTroubles> {}

@@ -1,5 +1,8 @@
 package braid.compaction;
 
+import braid.compaction.CompactionProtocol.ValueFound;
+import braid.compaction.CompactionProtocol.FindValue;
+import braid.model.Position;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -69,6 +72,7 @@ final class SnapshotService {
         shards.serve(FlushValues.class, this::flush);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
+        shards.serve(FindValue.class, this::find);
         shards.serve(ExportValues.class, this::export);
     }
 
@@ -249,6 +253,35 @@ final class SnapshotService {
         return reader.awaitFlush(values, point)
                 .thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
+    }
+
+    private CompletableFuture<ValueFound> find(Shard shard, FindValue request) {
+        TableValues values = new TableValues(shard, PartitionIds.table(request.partition()));
+        return requireFlushed(values, request.closed())
+                .thenCompose(flushed -> requireWhole(values, Long.MAX_VALUE))
+                .thenCompose(whole -> findAfter(0, values, request));
+    }
+
+    /** The files always have the latest rows, so each part is read from those that are listed in its turn. */
+    private CompletableFuture<ValueFound> findAfter(long sequence, TableValues values, FindValue request) {
+        Shard shard = values.shard();
+        return reader.inTurn(() -> {
+                    shard.span().requireReaching(Long.MAX_VALUE);
+                    if (shard.closedStamp() < request.closed() || !values.reach(request.closed())) {
+                        throw stillCompacting(shard);
+                    }
+                    long latest = Math.max(values.through(), values.inheritedThrough());
+                    return reader.read(
+                            shard,
+                            new SnapshotScan.Query(
+                                    values.files(),
+                                    new Position(latest, request.partition(), sequence),
+                                    request.partition() + 1,
+                                    List.of(request.prefix())));
+                })
+                .thenCompose(rows -> rows.pieces().isEmpty() && rows.reached() != null
+                        ? findAfter(rows.reached().sequence(), values, request)
+                        : completedFuture(new ValueFound(!rows.pieces().isEmpty())));
     }
 
     /** An ended shard's values no longer change, so their stamp needs no reservation. */

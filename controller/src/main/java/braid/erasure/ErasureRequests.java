@@ -1,5 +1,8 @@
 package braid.erasure;
 
+import braid.compaction.CompactionProtocol.ValueFound;
+import braid.compaction.CompactionProtocol.FindValue;
+import braid.model.PartitionIds;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
@@ -143,11 +146,37 @@ final class ErasureRequests {
                     plan.recoveries()));
         }
         long through = notes.stream().mapToLong(note -> note.key().through()).reduce(Stamps.NONE, Math::max);
-        return Futures.all(
-                        notes.stream().map(note -> context.leaders().call(note)).toList())
+        return oweIfLive(feed, key, through)
+                .thenCompose(owed -> Futures.all(
+                        notes.stream().map(note -> context.leaders().call(note)).toList()))
                 .exceptionallyCompose(error ->
                         CompletableFuture.failedFuture(Futures.isRefusal(error, ErrorCode.MOVED) ? outdated() : error))
                 .thenApply(noted -> through);
+    }
+
+    /**
+     * An erasure takes a row's latest value too, so a source must read a live row again. That is recorded before the value goes, since a
+     * second attempt could not tell. The erasure spares what is read from then on. A shard that cannot say counts as having the row.
+     */
+    private CompletableFuture<?> oweIfLive(Feed feed, Bytes key, long through) {
+        Table table = feed.tables().get(0);
+        if (table.pinned() || !sources.mayWriteTo(feed)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        int partition = table.partitionOf(key);
+        FindValue find = new FindValue(
+                catalog.shardMap().now().shardOf(table, partition),
+                PartitionIds.of(table.id(), partition),
+                key.text(),
+                through);
+        return Futures.within(
+                        context.loop(),
+                        PATIENCE_MICROS,
+                        context.leaders().call(find).thenApply(ValueFound::exists),
+                        true)
+                .thenCompose(isLive -> isLive
+                        ? editor.edit(draft -> sources.oweRow(draft, feed, key)).thenRun(() -> {})
+                        : CompletableFuture.<Void>completedFuture(null));
     }
 
     /** A node that does not answer drops its buffers when it reads the erasure in the catalog. */
@@ -177,7 +206,6 @@ final class ErasureRequests {
         Erasure known = lastOf(erasure.name());
         if (known == null || known.recoveries() != erasure.recoveries() || known.through() < erasure.through()) {
             draft.put(Erasure.UNFINISHED, erasure.name(), erasure);
-            sources.onErased(draft, table, noted.key);
         }
     }
 

@@ -49,8 +49,12 @@ public final class SourceTables {
                         .toList());
     }
 
-    /** An erasure takes a row's latest value too, so the table's sources are to read the row again if they still have it. */
-    public void onErased(Draft draft, Feed table, Bytes key) {
+    public boolean mayWriteTo(Feed table) {
+        return writersOf(table).findAny().isPresent();
+    }
+
+    /** Has the table's sources read a row again, if they still have it. */
+    public void oweRow(Draft draft, Feed table, Bytes key) {
         writersOf(table).forEach(source -> owe(draft, table.id(), source, key));
     }
 

@@ -173,11 +173,14 @@ class ExamplesTest {
         postgres = new Postgres(folder);
         String table = """
                 CREATE EXTENSION citext; CREATE DOMAIN digest AS bytea; CREATE DOMAIN document AS jsonb;
+                CREATE DOMAIN words AS text[];
                 CREATE TABLE users (id int, email citext, hash digest, about document, photos bytea[], notes json[],
-                    shapes box[], code char(3), flags bit(3), PRIMARY KEY (id, email))""";
+                    shapes box[], code char(3), flags bit(3), zero float8, zeros real[], lines words[], pages words[],
+                    PRIMARY KEY (id, email))""";
         postgres.execute(table + """
                 ; INSERT INTO users SELECT n, 'Ada', '\\x00ff10', '{"a": 1}', '{{"\\\\x01",NULL},{"\\\\x",NULL}}',
-                    ARRAY['{"b": "\\\\"}'::json, 'null'], '{(1,1),(0,0);(2,2),(1,1)}', 'ab', '101'
+                    ARRAY['{"b": "\\\\"}'::json, 'null'], '{(1,1),(0,0);(2,2),(1,1)}', 'ab', '101', '-0', '{0,-0,-0.05}',
+                    ARRAY['{"a -0.0",NULL}'::words, NULL, '{}', '{{b},{c}}'], '{{"{a}"},{"{b}"}}'
                     FROM generate_series(1, 300) n""");
         postgres.execute("CREATE DATABASE mirror");
         String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");

@@ -103,6 +103,29 @@ final class SourceVouchingTest extends SourceFixture {
     }
 
     @Test
+    void anErasureThatTakesNoLiveRowHoldsNoSnapshotUpAndCopiesNothing() throws Exception {
+        sql("""
+                create table users (id uuid primary key);
+                insert into users select md5(n::text)::uuid from generate_series(1, 3) n""");
+        add().succeeded();
+        catchUp("shop");
+        sql("delete from users where id = md5('1')::uuid");
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+
+        String deleted = "c4ca4238-a0b9-2382-0dcc-509a6f75849b";
+        for (String id : List.of(deleted, deleted.substring(1))) {
+            shell.run("erase", USERS, "{\"id\":\"" + id + "\"}", "--force").succeeded();
+        }
+
+        assertThat(read(USERS, Start.snapshot())).hasSize(2);
+        shell.run("source", "resume", "shop").succeeded();
+        catchUp("shop");
+        assertThat(changes(USERS)).hasSize(4);
+    }
+
+    @Test
     void anErasureFindsARowWhoseKeyIsSpeltOtherwiseAndTellsOfOneThatNeverWas() throws Exception {
         sql("""
                 create table users (shop int, id bigint, email text, primary key (shop, id));

@@ -3,11 +3,14 @@ package braid.postgres;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 
-/** Writes an array as nested JSON arrays. One that does not count from 1 stays text, which keeps its bounds. */
+/**
+ * Writes an array as nested JSON arrays. One that does not count from 1 stays text, which keeps its bounds. So does one of several
+ * dimensions whose elements are arrays, since JSON would not show where those begin.
+ */
 record ArrayFormat(ValueFormat element, char delimiter) implements ValueFormat {
     @Override
     public void write(String text, JsonGenerator out) throws IOException {
-        if (text.charAt(0) != '{') {
+        if (text.charAt(0) != '{' || (element instanceof ArrayFormat && text.charAt(1) == '{')) {
             out.writeString(text);
             return;
         }
