@@ -6,8 +6,9 @@
 
 **Cause.** The new function that converts a key was volatile, so no index could serve the search.
 
-**Fix.** The function is immutable.
+**Fix.** The function is immutable. That gave about 400 updates a second, since each statement was still built from the catalog and planned for each change.
+Each statement is now a function that keeps its plan, the catalog is read once in a transaction, and a batch is sent at once.
 
-**Cost.** The tester measured 477 updates a second with that word, still a fifth of 0.7.0. The statements are built from the catalog and planned for each change. That is open.
+**Cost.** None. On a crowded machine, in turn, it applied 3,236, 4,513 and 4,012 updates a second, and the mirror of 0.7.0 2,552, 2,225 and 3,023.
 
 **Test.** `ExamplesTest.aMirrorFindsEachRowByItsKey`.

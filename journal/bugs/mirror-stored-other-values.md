@@ -8,6 +8,9 @@
 
 **Fix.** Every value goes through its base type's text input, arrays included. An absent column that may be NULL is NULL.
 
-**Cost.** None.
+A second test found that `jsonb` took the sign off a float's `-0`, and that an array of a domain over an array ended the mirror. The zero is now quoted first, and the inner arrays become elements.
+JSON cannot show where the elements begin if such an array has several dimensions, so the source leaves that one as text.
+
+**Cost.** That rare array has another form than in 0.7.0.
 
 **Test.** `ExamplesTest.aMirrorKeepsRowsWhoseKeysChangeTheirFormAndStoresEachValueAsItIs`, which never ended with the old mirror.

@@ -222,7 +222,7 @@ public final class Editor {
     }
 
     /** Any client may ask for tickets, so all who wait share a turn. Each gets its own of the stamps that the turn's entry passes. */
-    private CompletableFuture<Long> ticket() {
+    public CompletableFuture<Long> ticket() {
         TicketRound round = nextTickets;
         if (round == null || round.first.isDone()) {
             round = new TicketRound();

@@ -180,7 +180,7 @@ class ExamplesTest {
         postgres.execute(table + """
                 ; INSERT INTO users SELECT n, 'Ada', '\\x00ff10', '{"a": 1}', '{{"\\\\x01",NULL},{"\\\\x",NULL}}',
                     ARRAY['{"b": "\\\\"}'::json, 'null'], '{(1,1),(0,0);(2,2),(1,1)}', 'ab', '101', '-0', '{0,-0,-0.05}',
-                    ARRAY['{"a -0.0",NULL}'::words, NULL, '{}', '{{b},{c}}'], '{{"{a}"},{"{b}"}}'
+                    $${"{\\"a -0.0\\",NULL}",NULL,"{}","{{b},{c}}"}$$, '{{"{a}"},{"{b}"}}'
                     FROM generate_series(1, 300) n""");
         postgres.execute("CREATE DATABASE mirror");
         String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");

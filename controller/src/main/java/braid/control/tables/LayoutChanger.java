@@ -95,6 +95,7 @@ public final class LayoutChanger {
                         .thenCompose(feed -> reshape(feed, request)));
         editor.onLeading(this::settleAll);
         editor.whileLeading(SWEEP_MICROS, this::settleAll);
+        new ProgressFeeds(catalog, editor, this::reshape).start();
     }
 
     private CompletableFuture<Reshaped> reshape(Feed feed, Reshape request) {

@@ -40,6 +40,21 @@ final class SourceVouchingTest extends SourceFixture {
     }
 
     @Test
+    void aFeedThatIsOlderThanTheMarkOnItsProgressTableGetsOneStream() throws Exception {
+        braid.await(braid.admin().createTable("shop.progress", 8192));
+        braid.await(braid.admin().createTable(USERS, 64));
+        shell.run("feed", "create", "team", "--tables", USERS + ",shop.progress", "--streams", "4")
+                .succeeded();
+        shell.run("feed", "create", "wide", "--tables", USERS, "--streams", "4").succeeded();
+        sql("create table users (id int primary key)");
+
+        add().succeeded();
+
+        await("one stream", () -> braid.await(braid.describe("team")).streams() == 1);
+        assertThat(braid.await(braid.describe("wide")).streams()).isEqualTo(4);
+    }
+
+    @Test
     void aSnapshotWaitsForTheFirstCopyAlsoAcrossAPause() throws Exception {
         sql("create table users (id int primary key); insert into users select generate_series(1, 100)");
         add().succeeded();

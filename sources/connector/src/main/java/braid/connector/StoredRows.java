@@ -1,5 +1,6 @@
 package braid.connector;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
@@ -38,8 +39,10 @@ record StoredRows(String source, String target, Predicate<Row> which) {
         void accept(Bytes key, Row row) throws InterruptedException;
     }
 
+    @JsonIgnoreProperties(ignoreUnknown = true) // Otherwise the whole row is buffered.
     private record Envelope(@Nullable String op, @Nullable Origin source) {}
 
+    @JsonIgnoreProperties(ignoreUnknown = true)
     private record Origin(
             @Nullable String name,
             @Nullable String db,

@@ -45,6 +45,10 @@ final class TableSink implements ChangeSink {
     private final RowDebts debts;
     private final Leftovers leftovers;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
+
+    /** By table id, the first row that this run has written. */
+    private final Map<String, Position> firstRows = new HashMap<>();
+
     private Optional<Checkpoint> latest;
     private volatile long savedLsn;
     private boolean hasBegun;
@@ -118,8 +122,10 @@ final class TableSink implements ChangeSink {
         String table = nameOf(change.definition());
         progress.onChange();
         switch (change.op()) {
-            case CREATE, UPDATE, READ ->
+            case CREATE, UPDATE, READ -> {
+                firstRows.putIfAbsent(change.table(), change.position());
                 writer.put(table, keyOf(change), Bytes.of(change.value()), positions.of(change.position()));
+            }
             case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
@@ -144,7 +150,8 @@ final class TableSink implements ChangeSink {
 
     @Override
     public boolean isReadyToSweep(Table table, Position olderThan) {
-        return scout.hasLooked(new Sweep(spec.name(), table, olderThan.toString()), nameOf(table));
+        Sweep sweep = new Sweep(spec.name(), table, olderThan.toString());
+        return isNeedless(sweep) || scout.hasLooked(sweep, nameOf(table));
     }
 
     @Override
@@ -197,7 +204,7 @@ final class TableSink implements ChangeSink {
     /** A reader of one stream could not order news of a whole table against its rows, so it gets a delete for each. */
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
         Sweep sweep = new Sweep(spec.name(), cause.definition(), olderThan);
-        if (scout.hasFoundNothingFor(sweep)) {
+        if (isNeedless(sweep) || scout.hasFoundNothingFor(sweep)) {
             return;
         }
         flush();
@@ -208,6 +215,13 @@ final class TableSink implements ChangeSink {
             writer.write(table, key, null, header, positions.nextAfter(at));
             unsaved.add(key.length() + cause.value().length);
         });
+    }
+
+    /** A first copy into a new table leaves no older row, which spares a read of all that it wrote. */
+    private boolean isNeedless(Sweep sweep) {
+        Position first = firstRows.get(sweep.table().id());
+        return targets.isNew(nameOf(sweep.table()))
+                && (first == null || first.toString().compareTo(sweep.olderThan()) >= 0);
     }
 
     private void sweepLeftovers(Checkpoint checkpoint) {

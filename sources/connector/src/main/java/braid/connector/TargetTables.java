@@ -1,7 +1,7 @@
 package braid.connector;
 
+import braid.model.BraidException;
 import braid.client.BraidClient;
-import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.util.HashMap;
@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The tables that a source writes to. They are made as they are needed, and keep their latest values. */
@@ -18,6 +17,7 @@ final class TargetTables {
     private final Map<String, Feed> known = new HashMap<>();
     private final Map<Integer, String> namesById = new HashMap<>();
     private final Set<String> prepared = new HashSet<>();
+    private final Set<String> made = new HashSet<>();
 
     TargetTables(BraidClient client) {
         this.client = client;
@@ -42,9 +42,14 @@ final class TargetTables {
     /** Returns a table, which may be new and not keep its values yet. Another source may be making the same. */
     Feed make(String name, int partitions) {
         if (!known.containsKey(name)) {
-            learn(client.await(create(name, partitions)));
+            learn(create(name, partitions));
         }
         return Objects.requireNonNull(known.get(name));
+    }
+
+    /** Returns whether this run has made a table, so that no earlier one has written to it. */
+    boolean isNew(String name) {
+        return made.contains(name);
     }
 
     /** An earlier run may have ended half way. */
@@ -62,11 +67,16 @@ final class TargetTables {
         namesById.put(table.id(), table.name());
     }
 
-    private CompletableFuture<Feed> create(String name, int partitions) {
-        return client.admin()
-                .createTable(name, partitions)
-                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.ALREADY_EXISTS)
-                        ? client.describe(name)
-                        : CompletableFuture.failedFuture(failure));
+    private Feed create(String name, int partitions) {
+        try {
+            Feed table = client.await(client.admin().createTable(name, partitions));
+            made.add(name);
+            return table;
+        } catch (BraidException refusal) {
+            if (refusal.code() != ErrorCode.ALREADY_EXISTS) {
+                throw refusal;
+            }
+            return client.await(client.describe(name));
+        }
     }
 }

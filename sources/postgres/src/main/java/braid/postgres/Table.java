@@ -45,7 +45,7 @@ public record Table(
      * @param highestColumn the highest column number so far, also of a dropped or generated one
      * @param ancestry the tables that it is a partition of, with the transactions that attached it; or empty
      * @param rootMembership as {@code membership}, for the root of a partition
-     * @param labels a digest of the enums' labels and the composites' attributes in its columns' types, or empty
+     * @param labels a digest of the enums' labels, the composites' attributes and the reg types' names in its columns' types, or empty
      * @param currency the locale in which its money is printed, unless that is C or it has none
      */
     public record Stamps(

@@ -42,6 +42,51 @@ final class AlteredTypesTest extends SourceFixture {
     }
 
     @Test
+    void aValueThatNamesAnObjectFollowsItsRenaming() throws Exception {
+        postgres.execute("create role clerk");
+        whileStopped("""
+                create schema site; create table site.shelf (id serial primary key);
+                create table links (id int primary key, target regclass); insert into links values (1, 'site.shelf');
+                create table grants (id int primary key, roles regrole[]); insert into grants values (1, '{clerk}')""");
+
+        postgres.execute("alter role clerk rename to keeper");
+        whileStopped("alter table site.shelf rename to vault");
+        assertThat(targets()).containsExactly("site.vault");
+        assertCopied("public.grants");
+
+        whileStopped("alter schema site rename to depot");
+        assertThat(targets()).containsExactly("depot.vault");
+
+        whileStopped("""
+                create view draft as select 1; insert into links values (2, 'draft'); alter view draft rename to final""");
+        assertThat(targets()).containsExactly("depot.vault", "public.final");
+
+        whileStopped("insert into links values (3, 'depot.shelf_id_seq'), (4, 'depot.shelf_pkey')");
+        whileStopped("alter sequence depot.shelf_id_seq rename to ids");
+        assertThat(targets()).contains("depot.ids");
+        whileStopped("alter index depot.shelf_pkey rename to by_id");
+        assertThat(targets()).contains("depot.by_id");
+    }
+
+    @Test
+    void otherTablesComeAndGoWithoutACopyOfOneThatNamesTables() throws Exception {
+        whileStopped("create table links (id int primary key, target regclass); insert into links values (1, 'orders')");
+        int copied = sink.changes("public.links", CapturedChange.Op.READ).size();
+
+        whileStopped("create table more (id serial primary key, note text)", "truncate more", "drop table pairs");
+
+        assertThat(sink.changes("public.links", CapturedChange.Op.READ)).hasSize(copied);
+    }
+
+    private List<String> targets() throws Exception {
+        catchUp();
+        return sink.rows("public.links").stream()
+                .map(row -> row.get("target").asText())
+                .sorted()
+                .toList();
+    }
+
+    @Test
     void moneyHasTheScaleOfTheDatabasesCurrency() throws Exception {
         postgres.addLocale("ja_JP");
         whileStopped("create table prices (id int primary key, price money); insert into prices values (1, 980)");

@@ -1,8 +1,8 @@
-"""A feed with four streams is made before the catalog knows its progress table, as under release 0.7.0. The stream with the records is read.
+"""A feed with four streams is made before the catalog knows its progress table, as under release 0.7.0. A Kafka consumer reads its topic.
 
 Control: the feed is made afterwards, and has the default streams."""
 from rig import *
-from rig import postgres
+from rig import kafka, postgres
 
 ROWS = 100
 c = Cluster(1).up()
@@ -16,10 +16,10 @@ if CONTROL:
     create()
 vouches = lambda change: change['table'] == 'shop.progress' and '"except":[]' in change['value']
 need('a record', lambda: any(map(vouches, c.read_all('team'))))
-for stream in range(1 if CONTROL else 4):
-    changes = c.must(f'/v1/feeds/team/changes?stream={stream}&until_now=true')['changes']
-    if any(map(vouches, changes)):
-        before = changes[:list(map(vouches, changes)).index(True)]
-        rows = sum(change['table'] == 'shop.public.orders' for change in before)
-        verdict(rows < ROWS, f'the record came after {rows} of {ROWS} rows')
-raise AssertionError('no stream has the record')
+reader, count = kafka.consumer(c, enable_partition_eof=True), len(kafka.partitions(c, 'team'))
+reader.subscribe(['team'])
+records, error = kafka.consume(reader, count)
+assert not error, error
+record = next(each for each in records if b'"except":[]' in each.value())
+rows = sum(each.partition() == record.partition() and each.offset() < record.offset() and b'"after"' in each.value() for each in records)
+verdict(rows < ROWS, f'the record came after {rows} of {ROWS} rows')
