@@ -29,9 +29,18 @@ final class Positions {
         return encodeWithTime(position).view();
     }
 
+    /** Notes a position of the capture's at which nothing is written. */
+    void pass(Position passed) {
+        reached = passed.compareTo(reached) > 0 ? passed : reached;
+    }
+
+    boolean haveReached(Position other) {
+        return reached.compareTo(other) >= 0;
+    }
+
     /** Returns a position above all so far, and below any later one of the capture's. */
     Bytes nextAfter(Position passed) {
-        reached = passed.compareTo(reached) > 0 ? passed : reached;
+        pass(passed);
         ByteWriter out = encodeWithTime(reached);
         out.writeFixed(epoch, Long.BYTES);
         out.writeFixed(++count, INDEX_BYTES);

@@ -52,21 +52,67 @@ record StoredRows(String source, String target, Predicate<Row> which) {
 
     /** Goes through the table's latest values, and gives each of these rows with its key. */
     void scan(BraidClient client, Visitor onFound) throws InterruptedException {
-        try (Reader reader =
-                client.reader(ReadOptions.feed(target).from(Start.snapshot()).bufferBytes(BUFFER_BYTES))) {
-            Batch batch = null;
-            while (batch == null || !batch.endsSnapshot()) {
-                if (Thread.interrupted()) {
-                    throw new InterruptedException();
-                }
-                batch = reader.poll(Duration.ofSeconds(1));
-                for (Scan rows = batch == null ? null : batch.scan(); rows != null && rows.next(); ) {
-                    Row row = ownRowIn(rows.bytes().value());
-                    if (row != null && which.test(row)) {
-                        onFound.accept(rows.bytes().key(), row);
+        open(client).visitAll(onFound);
+    }
+
+    Pass open(BraidClient client) {
+        return new Pass(
+                this,
+                client.reader(ReadOptions.feed(target).from(Start.snapshot()).bufferBytes(BUFFER_BYTES)));
+    }
+
+    /** One way through the table. If it is left unfinished, it ends with the client. */
+    static final class Pass {
+        private final StoredRows wanted;
+        private final Reader reader;
+        private @Nullable Scan rows;
+        private boolean isLastBatch;
+
+        private Pass(StoredRows wanted, Reader reader) {
+            this.wanted = wanted;
+            this.reader = reader;
+        }
+
+        void visitAll(Visitor onFound) throws InterruptedException {
+            try (reader) {
+                while (visitNext(Duration.ofSeconds(1), onFound) || !isLastBatch) {
+                    if (Thread.interrupted()) {
+                        throw new InterruptedException();
                     }
                 }
             }
+        }
+
+        /** Visits the rows that have come, for at most some time. Returns whether that was all. */
+        boolean visitFor(Duration time, Visitor onFound) throws InterruptedException {
+            long began = System.nanoTime();
+            while (visitNext(Duration.ZERO, onFound)) {
+                if (System.nanoTime() - began >= time.toNanos()) {
+                    return false;
+                }
+            }
+            if (isLastBatch) {
+                reader.close();
+            }
+            return isLastBatch;
+        }
+
+        /** Returns false if no row is at hand. */
+        private boolean visitNext(Duration patience, Visitor onFound) throws InterruptedException {
+            while (rows == null || !rows.next()) {
+                rows = null;
+                Batch batch = isLastBatch ? null : reader.poll(patience);
+                if (batch == null) {
+                    return false;
+                }
+                isLastBatch = batch.endsSnapshot();
+                rows = batch.scan();
+            }
+            Row row = wanted.ownRowIn(rows.bytes().value());
+            if (row != null && wanted.which.test(row)) {
+                onFound.accept(rows.bytes().key(), row);
+            }
+            return true;
         }
     }
 

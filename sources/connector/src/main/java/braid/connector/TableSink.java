@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.BraidClient;
@@ -44,6 +45,7 @@ final class TableSink implements ChangeSink {
     private final Connector.Registry registry;
     private final RowDebts debts;
     private final Leftovers leftovers;
+    private final Deletions deletions;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
 
     /** By table id, the first row that this run has written. */
@@ -73,6 +75,7 @@ final class TableSink implements ChangeSink {
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
         this.scout = new SweepScout(client, writer, spec.name());
+        this.deletions = new Deletions(client, writer, unsaved, positions);
         this.registry = registry;
         this.debts = new RowDebts(registry, targets, this::nameOf);
         this.progress = new ProgressWriter(client, writer, spec, targets, positions, debts::lackingErasedRows);
@@ -121,6 +124,7 @@ final class TableSink implements ChangeSink {
         change.requireWithinLimits();
         String table = nameOf(change.definition());
         progress.onChange();
+        deletions.finishBefore(table, change.position());
         switch (change.op()) {
             case CREATE, UPDATE, READ -> {
                 firstRows.putIfAbsent(change.table(), change.position());
@@ -155,6 +159,24 @@ final class TableSink implements ChangeSink {
     }
 
     @Override
+    public boolean isSweeping() {
+        return deletions.arePending();
+    }
+
+    @Override
+    public void sweepSome() throws InterruptedException {
+        progress.onChange();
+        deletions.writeSome();
+    }
+
+    @Override
+    public void onMarker(Position place) {
+        if (deletions.arePending()) {
+            positions.pass(place);
+        }
+    }
+
+    @Override
     public List<WantedRow> wantedRows(Collection<Table> captured) {
         return debts.takeOn(captured);
     }
@@ -168,7 +190,7 @@ final class TableSink implements ChangeSink {
         latest = Optional.of(checkpoint);
         hasBegun = true;
         progress.writeIfReady();
-        sweepLeftovers(checkpoint);
+        sweepBefore(checkpoint);
         Set<String> unswept = leftovers.pending();
         Bytes state = format.write(
                 source.identity(),
@@ -201,20 +223,11 @@ final class TableSink implements ChangeSink {
         client.await(writer.flush());
     }
 
-    /** A reader of one stream could not order news of a whole table against its rows, so it gets a delete for each. */
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
         Sweep sweep = new Sweep(spec.name(), cause.definition(), olderThan);
-        if (isNeedless(sweep) || scout.hasFoundNothingFor(sweep)) {
-            return;
+        if (!isNeedless(sweep) && !scout.hasFoundNothingFor(sweep)) {
+            deletions.begin(sweep.in(nameOf(cause.definition())), cause);
         }
-        flush();
-        String table = nameOf(cause.definition());
-        List<Header> header = headerOf(cause);
-        Position at = cause.position();
-        sweep.in(table).scan(client, (key, row) -> {
-            writer.write(table, key, null, header, positions.nextAfter(at));
-            unsaved.add(key.length() + cause.value().length);
-        });
     }
 
     /** A first copy into a new table leaves no older row, which spares a read of all that it wrote. */
@@ -224,13 +237,18 @@ final class TableSink implements ChangeSink {
                 && (first == null || first.toString().compareTo(sweep.olderThan()) >= 0);
     }
 
-    private void sweepLeftovers(Checkpoint checkpoint) {
+    private void sweepBefore(Checkpoint checkpoint) {
         try {
+            if (deletions.arePending()) {
+                progress.onChange();
+                deletions.finishBelow(checkpoint.lsn());
+            }
             if (leftovers.sweepSome(checkpoint, savedLsn)) {
                 progress.onChange();
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
+            throw new CompletionException(stopped); // The checkpoint would vouch for deletes that were not written.
         }
     }
 
@@ -258,7 +276,7 @@ final class TableSink implements ChangeSink {
         return Bytes.of(requireNonNull(change.key()));
     }
 
-    private static List<Header> headerOf(CapturedChange change) {
+    static List<Header> headerOf(CapturedChange change) {
         return List.of(new Header(DELETE_HEADER, Bytes.of(change.value())));
     }
 }

@@ -34,6 +34,17 @@ public interface ChangeSink {
      */
     boolean isReadyToSweep(Table table, Position olderThan);
 
+    /** Returns whether it is still deleting the rows of a sweep. A checkpoint would have to wait for that. */
+    default boolean isSweeping() {
+        return false;
+    }
+
+    /** Has it go on with that for a moment. */
+    default void sweepSome() throws InterruptedException {}
+
+    /** Gives it the first place of the session's own marker, which is above all that any capture has handed over. */
+    default void onMarker(Position place) {}
+
     /**
      * A row that the sink has lost, and wants to be read again if the table still has it.
      *

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some rows of a table, in the order of its key.
  *
+ * @param bytes how much of the heap they can take
  * @param last whether no other row matched the request
  */
-record Chunk(List<Row> rows, boolean last) {
+record Chunk(List<Row> rows, long bytes, boolean last) {
     static final int MOST_ROWS = 2000;
 
     /** With the 32 columns that a key can have, this stays below the limit on a statement's parameters. */
@@ -32,9 +33,9 @@ record Chunk(List<Row> rows, boolean last) {
     /** Must be called in a transaction, or the driver would fetch all rows at once. */
     static Chunk read(Database database, Request request, FetchSizes sizes) throws SQLException {
         try {
-            Chunk chunk = read(database, request, sizes.of(request.table));
-            if (request.isCopy() && chunk.rows.size() == MOST_ROWS) {
-                sizes.onSmallRows(request.table);
+            Chunk chunk = read(database, request, sizes.of(request));
+            if (request.isCopy()) {
+                sizes.onCopied(request.table, chunk);
             }
             return chunk;
         } catch (SQLException e) {
@@ -55,7 +56,7 @@ record Chunk(List<Row> rows, boolean last) {
                 long bytes = 0;
                 while (rows.size() < MOST_ROWS && bytes < MOST_BYTES) {
                     if (!result.next()) {
-                        return new Chunk(rows, true);
+                        return new Chunk(rows, bytes, true);
                     }
                     @Nullable String[] values = new String[layout.names().size()];
                     for (int column = 0; column < values.length; column++) {
@@ -65,7 +66,7 @@ record Chunk(List<Row> rows, boolean last) {
                     rows.add(row);
                     bytes += row.bytes();
                 }
-                return new Chunk(rows, false);
+                return new Chunk(rows, bytes, false);
             }
         }
     }

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import braid.postgres.CapturedChange.Op;
@@ -24,6 +25,8 @@ final class Copier implements AutoCloseable {
     private static final int MOST_REREADS = 10_000;
 
     private static final long REST_NANOS = Duration.ofSeconds(5).toNanos();
+
+    record Due(Table table, List<Row> rows) {}
 
     private final Output output;
     private final ChangeJson json;
@@ -152,25 +155,33 @@ final class Copier implements AutoCloseable {
         return Optional.of(request);
     }
 
-    /** Sends the chunk, if there is one, at its marker. */
-    void closeWindow(Optional<Chunk> chunk) throws SQLException, InterruptedException {
+    /** Returns what is to be sent of the chunk, if there is one, at its marker. Those rows count as sent from here on. */
+    Optional<Due> closeWindow(Optional<Chunk> chunk) {
         Window closed = window;
         window = null;
         try (closed) {
-            if (closed != null && !closed.isSpoiled() && chunk.isPresent()) {
-                send(chunk.get(), closed);
-            }
+            return closed == null || closed.isSpoiled() ? Optional.empty() : chunk.map(read -> dueOf(read, closed));
         }
     }
 
-    private void send(Chunk chunk, Window closed) throws SQLException, InterruptedException {
+    void send(Due due) throws SQLException, InterruptedException {
+        for (Row row : due.rows) {
+            output.hand(json.row(output.nextPlace(), Op.READ, due.table, row, null));
+        }
+    }
+
+    private Due dueOf(Chunk chunk, Window closed) {
         Table table = closed.request.table();
-        for (Row read : chunk.rows()) {
-            List<String> key = read.valuesOf(table.key());
-            Optional<Row> row = closed.bringUpToDate(key, read).filter(Row::isWhole);
-            if (row.isPresent()) {
-                output.hand(json.row(output.nextPlace(), Op.READ, table, row.get(), null));
-                cancelReread(table.id(), key);
+        List<Row> rows = chunk.rows();
+        if (closed.hasChanges() || rereads.containsKey(table.id())) {
+            rows = new ArrayList<>();
+            for (Row read : chunk.rows()) {
+                List<String> key = read.valuesOf(table.key());
+                Optional<Row> row = closed.bringUpToDate(key, read).filter(Row::isWhole);
+                if (row.isPresent()) {
+                    rows.add(row.get());
+                    cancelReread(table.id(), key);
+                }
             }
         }
         if (closed.request.isCopy()) {
@@ -181,6 +192,7 @@ final class Copier implements AutoCloseable {
                     .filter(key -> !closed.wasReplaced(key))
                     .forEach(key -> cancelReread(table.id(), key));
         }
+        return new Due(table, rows);
     }
 
     /** Ends the copies that have read all rows, as far as the sink is ready. Must be called at a marker. */

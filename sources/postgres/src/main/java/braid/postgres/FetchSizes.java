@@ -8,6 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FetchSizes {
     private static final int USUAL_ROWS = 100;
 
+    /** After a chunk of at most this size, the next is fetched whole, which saves twenty round trips. */
+    private static final int TINY_CHUNK_BYTES = 4 << 20;
+
     /** A fetch has ended its connection, and the next one will fit. That is no fault of the source. */
     static final class Shrunk extends SQLException {
         Shrunk(SQLException cause) {
@@ -16,17 +19,34 @@ final class FetchSizes {
     }
 
     private final Set<String> withLargeRows = ConcurrentHashMap.newKeySet();
+    private final Set<String> withTinyRows = ConcurrentHashMap.newKeySet();
 
-    int of(Table table) {
-        return withLargeRows.contains(table.id()) ? 1 : USUAL_ROWS;
+    /** These have ended a connection, and are never fetched whole again. */
+    private final Set<String> uneven = ConcurrentHashMap.newKeySet();
+
+    int of(Chunk.Request request) {
+        String table = request.table().id();
+        if (withLargeRows.contains(table)) {
+            return 1;
+        }
+        return request.isCopy() && withTinyRows.contains(table) ? Chunk.MOST_ROWS : USUAL_ROWS;
     }
 
     /** Returns whether the next fetch will be smaller. */
     boolean onLargeRows(Table table) {
-        return withLargeRows.add(table.id());
+        uneven.add(table.id());
+        return withTinyRows.remove(table.id()) || withLargeRows.add(table.id());
     }
 
-    void onSmallRows(Table table) {
-        withLargeRows.remove(table.id());
+    void onCopied(Table table, Chunk chunk) {
+        boolean isFull = chunk.rows().size() == Chunk.MOST_ROWS;
+        if (isFull) {
+            withLargeRows.remove(table.id());
+        }
+        if (isFull && chunk.bytes() <= TINY_CHUNK_BYTES && !uneven.contains(table.id())) {
+            withTinyRows.add(table.id());
+        } else {
+            withTinyRows.remove(table.id());
+        }
     }
 }

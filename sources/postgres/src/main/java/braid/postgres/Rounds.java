@@ -24,13 +24,15 @@ final class Rounds implements AutoCloseable {
     private final Database database;
     private final SourceConfig source;
     private final FetchSizes sizes;
-    private final Budget.Hold memory;
     private final ExecutorService thread;
+    private Budget.Hold reading;
+    private Budget.Hold sending;
     private @Nullable Round round;
     private @Nullable Future<Round.Result> result;
 
     Rounds(Database database, SourceConfig source, FetchSizes sizes, Budget chunks) throws SQLException {
-        this.memory = chunks.newHold();
+        this.reading = chunks.newHold();
+        this.sending = chunks.newHold();
         this.database = database;
         this.source = source;
         this.sizes = sizes;
@@ -44,17 +46,15 @@ final class Rounds implements AutoCloseable {
 
     void start(Round next) {
         round = next;
-        result = thread.submit(() -> run(next));
+        Budget.Hold memory = reading;
+        result = thread.submit(() -> run(next, memory));
     }
 
     /** A chunk's size is not known before it is read, so the most is reserved, and the rest is given back at once. */
-    private Round.Result run(Round next) throws SQLException, InterruptedException {
+    private Round.Result run(Round next, Budget.Hold memory) throws SQLException, InterruptedException {
         boolean mayRead = next.request().isEmpty() || memory.take(MOST_CHUNK_BYTES, WAIT_FOR_ROOM);
         Round.Result found = (mayRead ? next : next.withoutRequest()).run(database, source, sizes);
-        memory.tryResize(found.chunk().stream()
-                .flatMap(chunk -> chunk.rows().stream())
-                .mapToLong(Row::bytes)
-                .sum());
+        memory.tryResize(found.chunk().map(Chunk::bytes).orElse(0L));
         return found;
     }
 
@@ -69,12 +69,15 @@ final class Rounds implements AutoCloseable {
         Round.Result finished = outcome(requireNonNull(result));
         round = null;
         result = null;
+        Budget.Hold empty = sending;
+        sending = reading;
+        reading = empty;
         return finished;
     }
 
     /** Frees the room of the last round's chunk. */
     void onChunkSent() {
-        memory.release();
+        sending.release();
     }
 
     void throwIfFailed() throws SQLException, InterruptedException {
@@ -97,6 +100,7 @@ final class Rounds implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdownNow();
-        memory.close();
+        reading.close();
+        sending.close();
     }
 }

@@ -17,6 +17,9 @@ final class Session implements AutoCloseable {
     /** A survey reads every table's definition, so it is rare unless the stream shows that one has changed. */
     private static final long SURVEY_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** What a busy stream gets between two moments of a sweep. */
+    private static final long BETWEEN_SWEEPS_NANOS = Duration.ofMillis(1).toNanos();
+
     private final Checkpoint start;
     private final SlotStream stream;
     private final Rounds rounds;
@@ -37,6 +40,7 @@ final class Session implements AutoCloseable {
     private long roundEnded = System.nanoTime() - HEARTBEAT_NANOS;
     private long surveyed = roundEnded;
     private long checkpointed = System.nanoTime();
+    private long swept = checkpointed;
 
     Session(
             SlotStream stream,
@@ -73,23 +77,31 @@ final class Session implements AutoCloseable {
         if (message.isPresent()) {
             handle(message.get());
         }
+        if (sink.isSweeping() && (message.isEmpty() || System.nanoTime() - swept >= BETWEEN_SWEEPS_NANOS)) {
+            sink.sweepSome();
+            swept = System.nanoTime();
+        }
         checkpoints.collect();
         if (checkpoints.saved().lsn() > start.lsn()) {
             stream.confirm(checkpoints.saved().lsn());
         }
         rounds.throwIfFailed();
-        long now = System.nanoTime();
-        if (rounds.isIdle() && now - roundEnded >= pauseNanos()) {
-            boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
-            surveyed = survey ? now : surveyed;
-            Optional<Chunk.Request> request = copier.openWindow(tables.captured());
-            rounds.start(new Round(UUID.randomUUID().toString(), survey, request, sink.clusterVersion()));
+        if (rounds.isIdle() && System.nanoTime() - roundEnded >= pauseNanos()) {
+            startRound();
         }
     }
 
     @Override
     public void close() {
         copier.close();
+    }
+
+    private void startRound() {
+        long now = System.nanoTime();
+        boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
+        surveyed = survey ? now : surveyed;
+        Optional<Chunk.Request> request = copier.openWindow(tables.captured());
+        rounds.start(new Round(UUID.randomUUID().toString(), survey, request, sink.clusterVersion()));
     }
 
     private long pauseNanos() {
@@ -113,6 +125,7 @@ final class Session implements AutoCloseable {
                 onMarker(commit);
             } else if (continuity.isProved()
                     && output.hasPassedAny()
+                    && !sink.isSweeping()
                     && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
                 checkpoint(commit);
             }
@@ -127,6 +140,7 @@ final class Session implements AutoCloseable {
 
     private void onMarker(PgOutput.Commit commit) throws SQLException, InterruptedException {
         continuity.onOwnMarker();
+        sink.onMarker(output.nextPlace().position());
         Round.Result result = rounds.finish();
         visibility.onMarker(result.markerXid(), result.snapshot());
         if (visibility.hasBarrierPassed(result.snapshot())) {
@@ -134,7 +148,13 @@ final class Session implements AutoCloseable {
         }
         chunkFailed = copier.hasWindow() && result.chunk().isEmpty();
         result.request().ifPresent(request -> noteOutcome(request.table(), result));
-        copier.closeWindow(result.chunk());
+        Optional<Copier.Due> due = copier.closeWindow(result.chunk());
+        if (due.isPresent()) {
+            if (result.survey().isEmpty() && copier.hasDueWork()) {
+                startRound(); // The next chunk is read while this one is sent.
+            }
+            copier.send(due.get());
+        }
         rounds.onChunkSent();
         copier.sweep(tables.captured());
         boolean redefined = false;
@@ -153,9 +173,12 @@ final class Session implements AutoCloseable {
         boolean renumbered = output.upgrade();
         sink.wantedRows(tables.captured().values()).forEach(copier::readAgain);
         heardThroughMicros = commit.commitMicros();
-        checkpoint(commit);
         // Definitions and numbers decide what becomes of the following changes, which must be the same after a crash.
-        if (redefined || renumbered || !requests.isEmpty()) {
+        boolean mustBeSaved = redefined || renumbered || !requests.isEmpty();
+        if (mustBeSaved || !sink.isSweeping()) {
+            checkpoint(commit);
+        }
+        if (mustBeSaved) {
             checkpoints.awaitAll();
             requests.forEach(request -> request.accepted().complete(null));
         }

@@ -73,6 +73,10 @@ final class Window implements AutoCloseable {
         return spoiled;
     }
 
+    boolean hasChanges() {
+        return !replaced.isEmpty() || !updated.isEmpty();
+    }
+
     boolean wasReplaced(List<String> key) {
         return replaced.contains(key);
     }
