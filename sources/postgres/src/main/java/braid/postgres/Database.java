@@ -131,6 +131,10 @@ final class Database implements AutoCloseable {
         limit.admission = admission;
     }
 
+    void readFloodsInBulk() {
+        limit.readInBulk();
+    }
+
     /** Sets how long the server may take to answer, or with zero no limit. */
     void setPatience(Duration patience) throws SQLException {
         connection.setNetworkTimeout(Runnable::run, Math.toIntExact(patience.toMillis()));
