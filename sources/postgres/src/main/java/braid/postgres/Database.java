@@ -112,6 +112,7 @@ final class Database implements AutoCloseable {
         options.setProperty("replication", "database");
         options.setProperty("preferQueryMode", "simple");
         options.setProperty("allowEncodingChanges", "true");
+        options.setProperty("socketFactory", SlotSockets.class.getName());
         return new Database(source, options);
     }
 
@@ -129,10 +130,6 @@ final class Database implements AutoCloseable {
 
     void admitLargeMessagesBy(MessageLimit.Admission admission) {
         limit.admission = admission;
-    }
-
-    void readFloodsInBulk() {
-        limit.readInBulk();
     }
 
     /** Sets how long the server may take to answer, or with zero no limit. */

@@ -70,11 +70,6 @@ final class MessageLimit extends FilterInputStream {
         }
     }
 
-    /** For the slot's connection. */
-    void readInBulk() {
-        in = new BulkReads(in);
-    }
-
     private static Field open(Class<?> type, String name) throws NoSuchFieldException {
         Field field = type.getDeclaredField(name);
         field.setAccessible(true);

@@ -68,7 +68,6 @@ final class SlotStream implements AutoCloseable {
             throw restored();
         }
         reachedStart = confirmed == start.lsn();
-        replication.readFloodsInBulk();
         replication.admitLargeMessagesBy(bytes -> {
             memory.take(COPIES_OF_A_ROW * bytes);
             holdsMessage = true;
