@@ -1,8 +1,5 @@
 package braid.compaction;
 
-import braid.compaction.CompactionProtocol.ValueFound;
-import braid.compaction.CompactionProtocol.FindValue;
-import braid.model.Position;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -12,6 +9,7 @@ import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.AdoptSnapshots;
 import braid.compaction.CompactionProtocol.ExportValues;
 import braid.compaction.CompactionProtocol.ExportedValues;
+import braid.compaction.CompactionProtocol.FindValue;
 import braid.compaction.CompactionProtocol.FlushValues;
 import braid.compaction.CompactionProtocol.FlushedValues;
 import braid.compaction.CompactionProtocol.KeepSnapshot;
@@ -21,6 +19,7 @@ import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.compaction.CompactionProtocol.ReserveSnapshot;
 import braid.compaction.CompactionProtocol.SnapshotReserved;
 import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.CompactionProtocol.ValueFound;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.latest.SnapshotScan;
@@ -30,6 +29,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.PartitionIds;
+import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.peer.NodeContext;

@@ -1,11 +1,10 @@
 package braid.erasure;
 
-import braid.compaction.CompactionProtocol.ValueFound;
-import braid.compaction.CompactionProtocol.FindValue;
-import braid.model.PartitionIds;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
+import braid.compaction.CompactionProtocol.FindValue;
+import braid.compaction.CompactionProtocol.ValueFound;
 import braid.erasure.CleanupProtocol.DropReadBuffers;
 import braid.erasure.CleanupProtocol.NoteErasure;
 import braid.link.Futures;
@@ -17,6 +16,7 @@ import braid.model.ErasedKey;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.KeyDigest;
+import braid.model.PartitionIds;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Stamps;

@@ -1,7 +1,7 @@
 package braid.examples;
 
 import static java.util.Objects.requireNonNull;
-import java.util.regex.Pattern;
+
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /**
  * Keeps a second PostgreSQL equal to the one that a source follows. Make its tables first, empty, and with no foreign or

@@ -1,11 +1,11 @@
 package braid.control.tables;
 
-import braid.link.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.ProgressTable;
 import braid.catalog.Schema;
+import braid.link.Futures;
 import braid.metadata.Editor;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.Reshape;

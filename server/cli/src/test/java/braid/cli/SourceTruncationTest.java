@@ -1,16 +1,16 @@
 package braid.cli;
 
-import braid.protocol.SourceProtocol.Steering;
-import java.time.Duration;
-import braid.client.ReadOptions;
-import braid.client.Reader;
-import braid.client.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
 import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.protocol.SourceProtocol.SourceState;
+import braid.protocol.SourceProtocol.Steering;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,8 @@ final class SourceTruncationTest extends SourceFixture {
     /** Enough to reach every shard. */
     private static final int OTHERS = 200;
 
-    private static final String TRUNCATE = "truncate orders; insert into stock select generate_series(1, " + OTHERS + ")";
+    private static final String TRUNCATE =
+            "truncate orders; insert into stock select generate_series(1, " + OTHERS + ")";
 
     @BeforeEach
     void followTwoTables() throws Exception {

@@ -1,6 +1,7 @@
 package braid.connector;
 
 import static java.util.Objects.requireNonNull;
+
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Header;

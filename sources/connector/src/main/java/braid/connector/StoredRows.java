@@ -1,6 +1,5 @@
 package braid.connector;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
@@ -9,6 +8,7 @@ import braid.client.Scan;
 import braid.client.Start;
 import braid.postgres.Position;
 import braid.wire.Bytes;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.BraidClient;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 

@@ -1,7 +1,7 @@
 package braid.connector;
 
-import braid.model.BraidException;
 import braid.client.BraidClient;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.util.HashMap;

@@ -66,7 +66,11 @@ final class ChangeJson {
         Columns columns = columnsOf(keyed);
         out.add('{');
         for (int i = 0; i < table.key().size(); i++) {
-            addColumn(i > 0, keyed, columns, keyed.layout().names().indexOf(table.key().get(i)));
+            addColumn(
+                    i > 0,
+                    keyed,
+                    columns,
+                    keyed.layout().names().indexOf(table.key().get(i)));
         }
         byte[] key = out.add('}').take();
         Row after = op == Op.DELETE ? null : keyed;

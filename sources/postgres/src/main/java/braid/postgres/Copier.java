@@ -1,12 +1,12 @@
 package braid.postgres;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import braid.postgres.CapturedChange.Op;
 import braid.postgres.Checkpoint.Copy;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

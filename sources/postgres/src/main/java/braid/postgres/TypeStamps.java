@@ -1,12 +1,12 @@
 package braid.postgres;
 
-import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, for one survey, what the text of each type's values depends on. That can change with no trace in any row. */
 final class TypeStamps {
@@ -17,8 +17,8 @@ final class TypeStamps {
 
     /** By OID, the types whose values are printed as names, and their arrays. */
     private static final Set<Long> REG_TYPES = Set.of(
-            24L, 1008L, 2202L, 2203L, 2204L, 2205L, 2206L, 2207L, 2208L, 2209L, 2210L, 2211L, 3734L, 3735L, 3769L, 3770L,
-            4089L, 4090L, 4096L, 4097L, 4191L, 4192L);
+            24L, 1008L, 2202L, 2203L, 2204L, 2205L, 2206L, 2207L, 2208L, 2209L, 2210L, 2211L, 3734L, 3735L, 3769L,
+            3770L, 4089L, 4090L, 4096L, 4097L, 4191L, 4192L);
 
     /**
      * The names that values of the reg types can have, each kind beside the types that print it. Relations come and go too often for a
@@ -110,7 +110,10 @@ final class TypeStamps {
         if (stamp == null) {
             stamp = type < FIRST_USER_OID && !MONEY_AND_ITS_ARRAY.contains(type) && !REG_TYPES.contains(type)
                     ? new Stamp("", "")
-                    : database.row(PARTS, row -> new Stamp(row.getString(1) + namesOf(row.getString(3)), row.getString(2)), type);
+                    : database.row(
+                            PARTS,
+                            row -> new Stamp(row.getString(1) + namesOf(row.getString(3)), row.getString(2)),
+                            type);
             known.put(type, stamp);
         }
         return stamp;

@@ -70,7 +70,8 @@ final class AlteredTypesTest extends SourceFixture {
 
     @Test
     void otherTablesComeAndGoWithoutACopyOfOneThatNamesTables() throws Exception {
-        whileStopped("create table links (id int primary key, target regclass); insert into links values (1, 'orders')");
+        whileStopped(
+                "create table links (id int primary key, target regclass); insert into links values (1, 'orders')");
         int copied = sink.changes("public.links", CapturedChange.Op.READ).size();
 
         whileStopped("create table more (id serial primary key, note text)", "truncate more", "drop table pairs");

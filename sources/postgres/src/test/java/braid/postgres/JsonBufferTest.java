@@ -27,7 +27,12 @@ final class JsonBufferTest {
                 out.writeEndObject();
             }
 
-            assertThat(buffer.add('{').addString(text).add(':').addString(text).add('}').take())
+            assertThat(buffer.add('{')
+                            .addString(text)
+                            .add(':')
+                            .addString(text)
+                            .add('}')
+                            .take())
                     .isEqualTo(expected.toByteArray());
         }
     }
