@@ -188,7 +188,7 @@ public final class PostgresMirror {
         }
     }
 
-    /** The numbers of {@code jsonb} have no minus zero. */
+    /** PostgreSQL reads the numbers of JSON as decimals, which have no minus zero. */
     private static String quoteMinusZeros(String json) {
         return STRING_OR_MINUS_ZERO.matcher(json).replaceAll(found -> found.group(1) == null ? "$0" : "\"-0\"");
     }
