@@ -26,6 +26,9 @@ final class SimulateCommand extends BraidCommand {
     @Option(names = "--moves", description = "Split, merge and move shards in every run. Default: in one of four.")
     boolean moves;
 
+    @Option(names = "--charged", description = "Make work take time, so that machines can fall behind.")
+    boolean charged;
+
     @Override
     public Integer call() {
         if (runs < 1 || threads < 1) {
@@ -35,6 +38,9 @@ final class SimulateCommand extends BraidCommand {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.braid", "off");
         if (moves) {
             Campaign.forceMoves();
+        }
+        if (charged) {
+            Campaign.chargeForWork();
         }
         PrintStream err = terminal().err();
         Campaign.Totals totals =
@@ -64,7 +70,7 @@ final class SimulateCommand extends BraidCommand {
 
     private void report(Campaign.Failure failure) {
         PrintStream err = terminal().err();
-        err.printf("FAILED: braid simulate --runs 1 --seed %d%s%n", failure.seed(), moves ? " --moves" : "");
+        err.printf("FAILED: braid simulate --runs 1 --seed %d%s%s%n", failure.seed(), moves ? " --moves" : "", charged ? " --charged" : "");
         if (runs == 1) {
             failure.cause().printStackTrace(err);
         } else {

@@ -48,6 +48,11 @@ public final class Campaign {
         System.setProperty(RangeMoves.PROPERTY, "true");
     }
 
+    /** Makes the machines of every later run of this process pay for their work. */
+    public static void chargeForWork() {
+        System.setProperty(Charges.PROPERTY, "true");
+    }
+
     /** Blocks until all have run. Failures and progress are reported as they happen, one at a time. */
     public static Totals run(
             long firstSeed,

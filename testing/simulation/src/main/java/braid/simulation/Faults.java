@@ -163,7 +163,7 @@ public final class Faults {
         log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
         count++;
         takeBackups();
-        Runnable remedy = begin(kind, node);
+        Runnable remedy = cluster.charges.slowDownUntil(begin(kind, node), cluster.nodes);
         remedies.add(remedy);
         world.schedule(micros, () -> {
             if (remedies.remove(remedy)) {

@@ -101,6 +101,7 @@ public final class SimCluster {
     /** By feed and version, the last epoch of the catalog in which a layout was seen. */
     private final Map<List<Number>, Long> layoutEpochs = new HashMap<>();
 
+    final Charges charges;
     private int clients;
     private long lastEpoch;
     private boolean initGiven;
@@ -115,6 +116,7 @@ public final class SimCluster {
     SimCluster(World world, Plan plan, long initAfterMicros) {
         this.world = world;
         this.plan = plan;
+        this.charges = new Charges(world.seed());
         if (plan.policy.retentionBytes() > 0) {
             history.allowTrimsByTable();
         }
@@ -154,6 +156,7 @@ public final class SimCluster {
                         plan.policy,
                         plan.tuning),
                 this::watchCatalog);
+        charges.applyTo(node.host);
         nodes.add(node);
         onNodeAdded.accept(node);
         node.restart();
@@ -161,7 +164,7 @@ public final class SimCluster {
     }
 
     public SimHost newHost(String role) {
-        return world.host(role + clients++);
+        return charges.applyTo(world.host(role + clients++));
     }
 
     public BraidClient client(SimHost host) {
