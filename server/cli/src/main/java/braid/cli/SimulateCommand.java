@@ -70,7 +70,9 @@ final class SimulateCommand extends BraidCommand {
 
     private void report(Campaign.Failure failure) {
         PrintStream err = terminal().err();
-        err.printf("FAILED: braid simulate --runs 1 --seed %d%s%s%n", failure.seed(), moves ? " --moves" : "", charged ? " --charged" : "");
+        err.printf(
+                "FAILED: braid simulate --runs 1 --seed %d%s%s%n",
+                failure.seed(), moves ? " --moves" : "", charged ? " --charged" : "");
         if (runs == 1) {
             failure.cause().printStackTrace(err);
         } else {
