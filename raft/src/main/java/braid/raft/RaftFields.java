@@ -1,6 +1,5 @@
 package braid.raft;
 
-import braid.wire.Since;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Body;
@@ -8,6 +7,7 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
 import braid.wire.Records;
+import braid.wire.Since;
 
 /** The {@link Fields} of the records that travel in every tick. */
 final class RaftFields {
