@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.wire.Since;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
 /** Carries one replica's effects to the node's peers and journal. */
 final class ReplicaIo implements Environment {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaIo.class);
+
+    @Since(9)
     private static final int VOUCHING_VERSION = 9;
 
     /** What only the replica's host can do. */
