@@ -98,8 +98,9 @@ public final class IsolationCheck {
         List<Integer> shards = shardsOutOfReach();
         looksInTrouble = shards.isEmpty() ? 0 : looksInTrouble + 1;
         witnessLooksLeft = shards.isEmpty() ? 0 : Math.max(0, witnessLooksLeft - 1);
-        boolean cutOff = !shards.isEmpty() && (hasLostMost() || witnessLooksLeft > 0);
-        if (!shards.isEmpty()) {
+        boolean hasLostMost = !shards.isEmpty() && hasLostMost();
+        boolean cutOff = hasLostMost || witnessLooksLeft > 0;
+        if (!shards.isEmpty() && !hasLostMost) { // The witnesses in a lost zone would come to dial the whole cluster.
             askWitness(pick(shards));
         }
         isCutOff = looksUntilAwake == 0 && cutOff && looksInTrouble > LOOKS_TO_BE_SURE;

@@ -34,6 +34,7 @@ public final class Peers {
     private static final long AFTER_A_JAM_MICROS = 300_000;
 
     private static final long JAMS_TOGETHER_MICROS = 700_000;
+    private static final long HICCUP_MICROS = 1_500_000;
     private static final long UNUSED_MICROS = 20_000_000;
 
     private final Loop loop;
@@ -62,6 +63,9 @@ public final class Peers {
         long jammedAt = Long.MIN_VALUE / 2;
         long usedAt;
         long silentSince;
+
+        /** When it was last tried in vain, after a silence that was more than a hiccup. */
+        long awayAt = Long.MIN_VALUE / 2;
 
         Peer(long now) {
             silentSince = now;
@@ -125,6 +129,12 @@ public final class Peers {
     public long silentMicros(int node) {
         Link link = to(node);
         return link != null && link.answers() ? 0 : loop.nowMicros() - requireNonNull(peers.get(node)).silentSince;
+    }
+
+    /** Returns whether a node was away so recently that it may still be catching up. */
+    public boolean wasAwayWithin(int node, long micros) {
+        Peer peer = peers.get(node);
+        return peer != null && loop.nowMicros() - peer.awayAt < micros;
     }
 
     /** Sends a message, which may be lost. */
@@ -245,6 +255,8 @@ public final class Peers {
     private void lose(int node, Peer peer, Link link) {
         if (link.remote() != null) {
             peer.silentSince = loop.nowMicros();
+        } else if (loop.nowMicros() - peer.silentSince > HICCUP_MICROS) {
+            peer.awayAt = loop.nowMicros();
         }
         peer.failed = true;
         lostListeners.forEach(listener -> listener.accept(node));

@@ -34,6 +34,9 @@ final class Nodes {
 
     private static final long SHUNNED_MICROS = 5_000_000;
 
+    /** Work goes back to a node no sooner than this after its return, and not all at once. */
+    private static final long SETTLING_MICROS = Long.getLong("settle", 2_000_000);
+
     /** Only a load shows whether a way that has jammed is still narrow, and that trial costs a wait. */
     private static final long JAMMED_MICROS = 60_000_000;
 
@@ -47,6 +50,7 @@ final class Nodes {
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
         long jammedUntil = Long.MIN_VALUE;
+        long settledAt = Long.MIN_VALUE;
         boolean lost;
         boolean foreign;
 
@@ -131,6 +135,11 @@ final class Nodes {
     /** Returns whether a node answers. If not, dials it for the next time. */
     boolean probe(String address) {
         return spareLink(address).answers();
+    }
+
+    /** Does the same, but leaves a node that has only just come back the time to catch up. */
+    boolean probeForReturn(String address) {
+        return probe(address) && loop.nowMicros() >= contact(address).settledAt;
     }
 
     boolean isDoubted(String address) {
@@ -280,6 +289,9 @@ final class Nodes {
         }
         Link link = dial(address);
         contact.link = link;
+        if (contact.lost) {
+            contact.settledAt = loop.nowMicros() + loop.random().nextLong(SETTLING_MICROS, SETTLING_MICROS * 3 / 2);
+        }
         link.onClosed(reason -> onClosed(contact, link, reason));
         link.onWritable(() -> writableListeners.forEach(Runnable::run));
         link.onDoubted(reason -> lose(contact, link, reason));

@@ -134,7 +134,7 @@ final class Route {
         if (address.equals(first)
                 || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS
                 || nodes.hasJammedLately(first)
-                || !nodes.probe(first)) {
+                || !nodes.probeForReturn(first)) {
             return false;
         }
         address = first;

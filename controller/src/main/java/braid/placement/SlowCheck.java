@@ -45,6 +45,9 @@ public final class SlowCheck {
 
     private static final int MOST_CALM_LOOKS = 64 * FIRST_CALM_LOOKS;
 
+    /** A node that is back is late while it catches up, and so are those that send it all that it has missed. */
+    private static final long CATCH_UP_MICROS = 10_000_000;
+
     /** A node's figures, and the look in which they were asked for. */
     private record Heard(Delays delays, long look) {}
 
@@ -144,8 +147,12 @@ public final class SlowCheck {
         Map<Integer, Long> suspectedBefore = suspectedSince;
         suspectedSince = new HashMap<>();
         if (isAnySuspicious()) {
-            replicaSets.forEach(nodes -> judge(nodes, suspectedBefore));
+            replicaSets.stream().filter(this::isSettled).forEach(nodes -> judge(nodes, suspectedBefore));
         }
+    }
+
+    private boolean isSettled(Set<Integer> nodes) {
+        return nodes.stream().noneMatch(node -> context.peers().wasAwayWithin(node, CATCH_UP_MICROS));
     }
 
     private void judge(Set<Integer> nodes, Map<Integer, Long> suspectedBefore) {

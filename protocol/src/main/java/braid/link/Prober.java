@@ -108,9 +108,7 @@ final class Prober implements Liveness {
         } else if (message instanceof Ping ping && sweepsSinceSent - ping.silentSweeps() >= ECHO_SWEEPS) {
             check(); // The ping has been long on its way.
         } else if (asking && message instanceof Hello) {
-            if (doubted || wasSilent) {
-                links.spell.holdStill(); // A node that is late, or just back, has a backlog.
-            }
+            doubted &= !wasSilent; // That doubt was right, and the node is back.
             wasSilent = false;
             onAnswered();
         } else if (asking && message instanceof EchoReply reply) {
@@ -251,9 +249,7 @@ final class Prober implements Liveness {
         if (sweepsOverdue > AnswerTimeout.MOST_SWEEPS) {
             link.giveUp(why);
         } else if (sweepsOverdue >= patience && !doubted) {
-            if (greeted) { // A node that stays away is no new trouble.
-                links.spell.onTrouble();
-            }
+            links.spell.onTrouble();
             if (mayDoubtEarly() || sweepsOverdue == AnswerTimeout.MOST_SWEEPS) {
                 doubted = true;
                 if (greeted) {

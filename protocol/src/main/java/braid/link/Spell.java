@@ -4,7 +4,8 @@ package braid.link;
  * Whether a process is in a <em>spell</em> of trouble. Each way round a late node makes more lateness: new links, elections, and all that is
  * sent again. So a calm buys one quick reaction, and then the process holds still until it is calm again.
  *
- * <p>Lateness that comes out of a calm is likely a fault. Later in the spell it is likely the fault's backlog, or the load's own.
+ * <p>Lateness that comes out of a calm is likely a fault. Later in the spell it is likely the fault's backlog, or the load's own. A node
+ * that is dialled in vain keeps the spell going: its stand-ins have nobody to stand in for them, and its return brings a backlog too.
  */
 final class Spell {
     /** Time for all links that one fault has hit to find that out, and for their stand-ins to be dialled. */
