@@ -73,9 +73,8 @@ final class SpellTest {
     }
 
     @Test
-    void aNodeThatStaysAwayDoesNotKeepTheSpellGoing() {
+    void aCalmBuysAnotherQuickDoubt() {
         servers.get(0).pause();
-        client.loop().every(1_000_000, () -> links.dial("server0:1"));
         world.runFor(Duration.ofSeconds(5));
         long trouble = links.troubleMicros();
         world.runFor(Duration.ofSeconds(5));
@@ -96,7 +95,7 @@ final class SpellTest {
     }
 
     @Test
-    void theReturnOfASilentNodeBeginsASpell() {
+    void aSpellOutlastsTheReturnOfASilentNode() {
         servers.get(0).pause();
         client.loop().every(1_000_000, () -> links.dial("server0:1"));
         world.runFor(Duration.ofMillis(6_950));
@@ -104,6 +103,7 @@ final class SpellTest {
         world.runFor(200_000);
         stall(1);
         assertThat(doubted).containsExactly(0);
+        assertThat(links.wrongDoubts()).isZero();
     }
 
     private void stall(int node) {

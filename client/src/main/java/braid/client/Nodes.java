@@ -35,7 +35,7 @@ final class Nodes {
     private static final long SHUNNED_MICROS = 5_000_000;
 
     /** Work goes back to a node no sooner than this after its return, and not all at once. */
-    private static final long SETTLING_MICROS = Long.getLong("settle", 2_000_000);
+    private static final long SETTLING_MICROS = 2_000_000;
 
     /** Only a load shows whether a way that has jammed is still narrow, and that trial costs a wait. */
     private static final long JAMMED_MICROS = 60_000_000;

@@ -103,7 +103,8 @@ final class Prober implements Liveness {
         } else if (asking && message instanceof Ping ping) {
             sendsLoad = ping.loaded();
             missed |= sweepsSinceAsked >= ECHO_SWEEPS;
-            judge(ping.silentSweeps() - ownSilence - 1, "it does not hear this side");
+            // A busy process has fewer sweeps than its neighbour, and so underrates its own silence.
+            judge(Math.min(ping.silentSweeps() - ownSilence - 1, sweepsSinceAsked + 1), "it does not hear this side");
             lookForJam();
         } else if (message instanceof Ping ping && sweepsSinceSent - ping.silentSweeps() >= ECHO_SWEEPS) {
             check(); // The ping has been long on its way.

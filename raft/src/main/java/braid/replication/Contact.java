@@ -33,6 +33,11 @@ final class Contact {
     /** A message of this size is worth a sync of its own, and a commit then takes the quicker of two followers. */
     private static final long WORTH_A_SYNC_BYTES = 32 << 10;
 
+    /** A node that is back gets what it has missed in turns of about this size, so that this node's other work goes on. */
+    private static final long TURN_BYTES = 128 << 10;
+
+    private static final int CATCH_UP_TICKS = 200;
+
     /** Hears what becomes of the other node. */
     interface Listener {
         void onRestarted(int node, long incarnation);
@@ -85,6 +90,7 @@ final class Contact {
     private boolean diskFull;
     private boolean diskSlow;
     private int ticksSinceHeard;
+    private int catchUpTicksLeft;
 
     Contact(
             int node,
@@ -144,7 +150,12 @@ final class Contact {
         messageDue |= (wanted || wantsUs) && ticksSinceSent >= HEARTBEAT_TICKS;
     }
 
+    boolean hasHadItsTurn() {
+        return catchUpTicksLeft > 0 && messageDue && outboxBytes >= TURN_BYTES;
+    }
+
     void tick() {
+        catchUpTicksLeft = reachable ? Math.max(0, catchUpTicksLeft - 1) : CATCH_UP_TICKS;
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
         // The answer to a greeting may have gone out before the connection back was up.
         messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;

@@ -68,7 +68,7 @@ final class Contacts {
     }
 
     boolean isWritable(int node) {
-        return transport.isWritable(node);
+        return transport.isWritable(node) && !get(node).hasHadItsTurn();
     }
 
     void send(int node, RaftMessage raftMessage) {
