@@ -179,7 +179,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSized(batch.changes);
                 out.writeByte(batch.sparse ? 1 : 0);
                 out.writeSigned(batch.recoveries);
-                out.writeSized(Bytes.utf8(batch.token));
+                out.writeSized(batch.token.isEmpty() ? Bytes.EMPTY : Bytes.utf8(batch.token));
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
@@ -445,6 +445,22 @@ public final class WriteProtocol implements Vocabulary.Protocol {
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
             this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0, NO_BASES);
+        }
+
+        /** Returns the answer to a batch that has just been saved at a point. */
+        public static Ack saving(Batch batch, long[] sequences, LeaderTime now, LogPoint point, long leadMillis) {
+            return new Ack(
+                    batch.shard,
+                    batch.session,
+                    batch.number,
+                    point.stamp(),
+                    sequences,
+                    null,
+                    now,
+                    leadMillis,
+                    point.epoch(),
+                    0,
+                    NO_BASES);
         }
 
         public Ack at(LeaderTime now) {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing array. Fixed-width numbers are big-endian; varints hold seven bits a byte, lowest first. */
 public final class ByteWriter {
+    public static final int MOST_VARINT_BYTES = 10;
+
     private static final int KEPT_BYTES = 4 << 20;
 
     /** Below this, to copy bytes costs less than to list them. */
@@ -25,12 +27,12 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity) {
-        this(capacity, null, 0);
+        this(new byte[capacity], null, 0);
     }
 
-    private ByteWriter(int capacity, @Nullable List<Shared> shared, int sharedFromBytes) {
+    private ByteWriter(byte[] array, @Nullable List<Shared> shared, int sharedFromBytes) {
         this.sharedFromBytes = sharedFromBytes;
-        this.array = new byte[capacity];
+        this.array = array;
         this.shared = shared;
     }
 
@@ -41,7 +43,14 @@ public final class ByteWriter {
 
     /** Does the same for all such bytes from a size on. */
     public static ByteWriter gathering(int fromBytes) {
-        return new ByteWriter(128, new ArrayList<>(), fromBytes);
+        return new ByteWriter(new byte[128], new ArrayList<>(), fromBytes);
+    }
+
+    /** Returns a writer that goes on at an index of an array. It must have room for all, and for a varint {@link #MOST_VARINT_BYTES}. */
+    public static ByteWriter into(byte[] array, int at) {
+        ByteWriter writer = new ByteWriter(array, null, 0);
+        writer.size = at;
+        return writer;
     }
 
     public int size() {
@@ -106,18 +115,36 @@ public final class ByteWriter {
     }
 
     public void writeVarint(long value) {
-        reserve(10);
+        if (array.length - size < MOST_VARINT_BYTES) {
+            reserve(MOST_VARINT_BYTES);
+        }
+        byte[] into = array;
+        int at = size;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
-            array[size++] = (byte) (rest | 0x80);
+            into[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        array[size++] = (byte) rest;
+        into[at] = (byte) rest;
+        size = at + 1;
+    }
+
+    /** Returns how many bytes {@link #writeSigned} takes for a number. */
+    public static int signedBytes(long value) {
+        int bytes = 1;
+        for (long rest = folded(value) >>> 7; rest != 0; rest >>>= 7) {
+            bytes++;
+        }
+        return bytes;
+    }
+
+    private static long folded(long signed) {
+        return (signed << 1) ^ (signed >> 63);
     }
 
     /** Writes a number that may be negative, in few bytes if it is near zero. */
     public void writeSigned(long value) {
-        writeVarint((value << 1) ^ (value >> 63));
+        writeVarint(folded(value));
     }
 
     public void writeLongs(long[] values) {
