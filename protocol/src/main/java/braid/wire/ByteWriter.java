@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing array. Fixed-width numbers are big-endian; varints hold seven bits a byte, lowest first. */
 public final class ByteWriter {
-    private static final int KEPT_BYTES = 4 << 20;
+    /** A node's collector gives an array of 2 MiB or more whole regions of 4 MiB, and never moves it. */
+    private static final int KEPT_BYTES = (2 << 20) - 64;
 
     /** Below this, to copy bytes costs less than to list them. */
     private static final int SHARED_FROM_BYTES = 1 << 10;
@@ -51,7 +52,7 @@ public final class ByteWriter {
     /** Forgets the content, which spoils every earlier {@link #view()}. A very large array is let go. */
     public void clear() {
         if (array.length > KEPT_BYTES) {
-            array = new byte[KEPT_BYTES / 4];
+            array = new byte[KEPT_BYTES / 2];
         }
         size = 0;
         if (shared != null) {
@@ -202,7 +203,8 @@ public final class ByteWriter {
 
     private void reserve(int more) {
         if (array.length - size < more) {
-            array = Arrays.copyOf(array, Math.max(size + more, 2 * array.length));
+            int doubled = size + more <= KEPT_BYTES ? Math.min(2 * array.length, KEPT_BYTES) : 2 * array.length;
+            array = Arrays.copyOf(array, Math.max(size + more, doubled));
         }
     }
 }

@@ -87,9 +87,12 @@ public enum Codec {
         int room = raw.length() + raw.length() / 128 + 128; // Above the worst case of each codec.
         byte[] into = room <= SCRATCH_BYTES ? SCRATCH.get() : new byte[room];
         int length = compress(raw, into);
-        return length < raw.length() - raw.length() / LEAST_SAVED_DIVISOR
-                ? new Compressed(this, Bytes.of(Arrays.copyOf(into, length)))
-                : new Compressed(PLAIN, Bytes.of(raw.copy()));
+        if (length < raw.length() - raw.length() / LEAST_SAVED_DIVISOR) {
+            return new Compressed(this, Bytes.of(Arrays.copyOf(into, length)));
+        }
+        // Large bytes are not copied into yet another array.
+        byte[] own = room <= SCRATCH_BYTES ? new byte[raw.length()] : into;
+        return new Compressed(PLAIN, new Bytes(own, 0, PLAIN.compress(raw, own)));
     }
 
     /** Fills {@code rawLength} bytes of {@code into}, from an offset on. */

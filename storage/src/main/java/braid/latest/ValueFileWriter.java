@@ -75,6 +75,9 @@ final class ValueFileWriter {
     /** Adds a row, and if that is large first waits for its turn. The reason counts only if it is a delete. */
     void addInTurn(Rows row, long until, Delete reason) throws IOException {
         if (row.isLarge()) {
+            if (keys.size() > 0) {
+                endBlock(); // A reader of the rows before it would have to expand it too, out of turn.
+            }
             synchronized (Rows.LARGE_TURN) {
                 add(row, until, reason);
             }

@@ -152,6 +152,14 @@ final class PackagingIT {
         assertThat(bash(level.formatted(2, 1))).contains("= 1");
     }
 
+    @Test
+    void aNodeWaitsForCollectionsThatCompressingPutsOff() throws Exception {
+        String flags = bash(UNPACK + "BRAID_JAVA_OPTS='-XX:+PrintFlagsFinal -Xms128m -version' bin/braid node run");
+        assertThat(flags).contains("UseG1GC");
+        assertThat(flags.matches("(?s).*GCLockerRetryAllocationCount += 10000 .*"))
+                .isEqualTo(Runtime.version().feature() < 22);
+    }
+
     /** Does what {@code mvn install} would, but into a repository of this test's own. */
     private void install(String module, Path from) throws IOException {
         String name = "braid-" + module + "-" + VERSION;

@@ -67,6 +67,7 @@ record Launcher(Path options, boolean detached) {
         if (Files.exists(classData)) {
             command.add("-XX:SharedArchiveFile=" + classData);
         }
+        command.addAll(ThisJava.options());
         command.addAll(List.of("@" + options, "-cp", classPath));
         command.addAll(List.of(Server.class.getName(), config.toString()));
         if (!detached) {
