@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.bench.run.CrewOptions;
 import braid.bench.cluster.BraidTarget;
 import braid.bench.cluster.HttpReader;
 import braid.bench.cluster.LocalNodes;
@@ -9,7 +10,6 @@ import braid.bench.run.BenchRun;
 import braid.bench.run.Report;
 import braid.bench.run.RunOptions;
 import braid.bench.workload.Workload;
-import braid.host.real.Address;
 import braid.host.tls.Credentials;
 import braid.local.ClusterPlan;
 import java.io.IOException;
@@ -72,15 +72,8 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--threads", paramLabel = "N", description = "Threads for live teams. Default: by the rate.")
     int threads;
 
-    @Option(names = "--generators", paramLabel = "N", description = "How many processes share the workload.")
-    int generators = 1;
-
-    @Option(names = "--generator", paramLabel = "I", description = "Which of them this is, from 0.")
-    int generator;
-
-    @Option(names = "--meet-at", paramLabel = "HOST:PORT", description = "Where generator 0 listens for the others.")
-    @Nullable
-    String meetAt;
+    @Mixin
+    CrewOptions crewOptions = new CrewOptions();
 
     @Override
     boolean canConnect() {
@@ -95,25 +88,20 @@ final class BenchCommand extends BraidCommand {
         if (http != null && (secure || groups || (workload.reshuffles() && http != HttpReader.Form.WORKERS))) {
             throw invalid("--http does not go with --secure or --groups, and only its form workers goes with moves.");
         }
-        Report report = givenServers().isPresent() ? runOnRunningCluster(workload, share) : runLocally(workload);
+        Report report = givenServers().isPresent() ? runOnRunningCluster(workload) : runLocally(workload);
         run.save(report);
         output().print(report.json(), report.summary());
         return report.isOk() ? 0 : Braid.FAILED;
     }
 
     private Share share() {
-        if (generators < 1 || generator < 0 || generator >= generators) {
-            throw invalid("--generator must be from 0 to one less than --generators.");
-        }
-        if (generators > 1 && (meetAt == null || givenServers().isEmpty())) {
-            throw invalid("Several generators need --server, and --meet-at with an address of generator 0.");
-        }
+        Share share = crewOptions.share(givenServers().isPresent());
         if (givenServers().isPresent()
                 && (dir != null || keep || secure || !settings.isEmpty() || !javaOptions.isEmpty())) {
             throw invalid(
                     "--dir, --keep, --secure, --node-set and --node-java are for a local cluster, so not for --server.");
         }
-        return new Share(generator, generators);
+        return share;
     }
 
     private Report runLocally(Workload workload) throws IOException, InterruptedException {
@@ -133,10 +121,8 @@ final class BenchCommand extends BraidCommand {
         }
     }
 
-    private Report runOnRunningCluster(Workload workload, Share share) throws InterruptedException {
-        try (Crew crew = meetAt == null
-                ? Crew.alone()
-                : Crew.meet(share, Address.parse(meetAt).resolve(), workload)) {
+    private Report runOnRunningCluster(Workload workload) throws InterruptedException {
+        try (Crew crew = crewOptions.meet(workload)) {
             String own = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
             String prefix = crew.pool(own, String.class, proposals -> proposals.get(0), String.class);
             return conduct(workload, servers(), prefix, null, crew);
@@ -146,6 +132,7 @@ final class BenchCommand extends BraidCommand {
     private Report conduct(Workload workload, String servers, String prefix, @Nullable LocalNodes nodes, Crew crew)
             throws InterruptedException {
         Credentials credentials = nodes == null ? credentials() : nodes.credentials();
+        int generators = crewOptions.generators();
         int live = threads == 0 && http != null ? HttpReader.threadsFor(workload, generators) : threads;
         var access = new BraidTarget.Access(servers, credentials.token(), prefix, generators, live, groups);
         try (BraidTarget target = new BraidTarget(workload, access, credentials.network(), nodes)) {

@@ -120,13 +120,6 @@ public final class LocalNodes implements Processes, AutoCloseable {
         return cluster.httpAddress(node);
     }
 
-    /** Returns the addresses of all Kafka frontends. */
-    public String kafkaServers() {
-        return IntStream.range(0, cluster.size())
-                .mapToObj(cluster::kafkaAddress)
-                .collect(Collectors.joining(","));
-    }
-
     public Credentials credentials() {
         return cluster.credentials();
     }

@@ -13,14 +13,12 @@ import braid.bench.system.Sender;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload;
 import braid.client.BraidClient;
-import braid.protocol.AdminProtocol.NodeStatus;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -44,22 +42,22 @@ final class FrontendTarget implements Target {
     private final Tuning tuning;
     private final BraidTarget braid;
     private final BraidClient client;
-    private final List<NodeStatus> members;
+    private final String doors;
     private final List<String> tableNames;
     private final byte[][] tables;
     private final @Nullable Tap tap;
     private final Producers producers = new Producers();
 
-    FrontendTarget(Workload workload, Use use, LocalNodes nodes, Tuning tuning) {
+    FrontendTarget(Workload workload, Use use, BraidTarget.Access access, String doors, @Nullable LocalNodes nodes, Tuning tuning) {
         this.workload = workload;
         this.use = use;
         this.tuning = tuning;
-        braid = new BraidTarget(workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, false), nodes);
-        client = BraidClient.connect(nodes.servers());
-        members = client.await(client.admin().status()).nodes();
+        this.doors = doors;
+        braid = new BraidTarget(workload, access, nodes);
+        client = BraidClient.connect(access.servers());
         tableNames = workload.tables().stream().map(Workload.Table::name).toList();
         tables = tableNames.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
-        tap = use == Use.WRITE || use == Use.BOTH ? new Tap(client, FEED) : null;
+        tap = use == Use.WRITE || use == Use.BOTH ? new Tap(client, FEED, access.generators() == 1) : null;
     }
 
     @Override
@@ -162,8 +160,7 @@ final class FrontendTarget implements Target {
 
     private Map<String, Object> settings(String part) {
         Map<String, Object> settings = new HashMap<>(tuning.of(part));
-        settings.put(
-                "bootstrap.servers", members.stream().map(NodeStatus::kafka).collect(Collectors.joining(",")));
+        settings.put("bootstrap.servers", doors);
         return settings;
     }
 }

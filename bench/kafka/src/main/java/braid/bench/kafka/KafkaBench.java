@@ -1,5 +1,11 @@
 package braid.bench.kafka;
 
+import braid.model.ErrorCode;
+import braid.bench.cluster.BraidTarget;
+import java.util.stream.Collectors;
+import braid.protocol.AdminProtocol.NodeStatus;
+import braid.client.BraidClient;
+import braid.bench.run.CrewOptions;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.run.BenchRun;
@@ -64,6 +70,16 @@ public final class KafkaBench implements Callable<Integer> {
     @Option(names = "--port", description = "The first of the brokers' ports. Default: ${DEFAULT-VALUE}.")
     int port = 10_800;
 
+    @Option(
+            names = "--server",
+            paramLabel = "HOST:PORT",
+            description = "With --braid-door, use this new, empty cluster and start none.")
+    @Nullable
+    String server;
+
+    @Mixin
+    CrewOptions crewOptions = new CrewOptions();
+
     @Option(names = "--help", usageHelp = true, description = "Show this help.")
     boolean help;
 
@@ -78,7 +94,11 @@ public final class KafkaBench implements Callable<Integer> {
         try {
             Workload workload = run.workload();
             KafkaTarget.validate(workload);
-            if (Rehearsal.isNeededFor(workload)) {
+            BenchRun.validate(workload, crewOptions.share(server != null), server == null);
+            if (server != null && frontend == null) {
+                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "--server needs --braid-door.");
+            }
+            if (server == null && Rehearsal.isNeededFor(workload)) {
                 System.err.println("Rehearsing, so that the generator's JVM is warm...");
                 Report unused = conduct(Rehearsal.of(workload), new PrintStream(OutputStream.nullOutputStream()));
             }
@@ -94,16 +114,17 @@ public final class KafkaBench implements Callable<Integer> {
 
     private Report conduct(Workload workload, PrintStream progress) throws Exception {
         Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
+        if (frontend != null && server != null) {
+            try (Crew crew = crewOptions.meet(workload);
+                    Target target = braid(workload, frontend, server, null, tuning)) {
+                return BenchRun.conduct(workload, target, crew, run.observer(progress));
+            }
+        }
         if (frontend != null) {
             var options =
                     new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
-                    Target target = frontend == FrontendTarget.Use.TOPIC
-                            ? new KafkaTarget(
-                                    workload,
-                                    new KafkaTarget.Cluster("A topic in Braid", nodes, nodes.kafkaServers(), Map.of()),
-                                    tuning)
-                            : new FrontendTarget(workload, frontend, nodes, tuning)) {
+                    Target target = braid(workload, frontend, nodes.servers(), nodes, tuning)) {
                 return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
@@ -114,5 +135,20 @@ public final class KafkaBench implements Callable<Integer> {
                 return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
+    }
+
+    private Target braid(
+            Workload workload, FrontendTarget.Use use, String servers, @Nullable LocalNodes nodes, Tuning tuning)
+            throws Exception {
+        String doors;
+        try (BraidClient client = BraidClient.connect(servers)) {
+            doors = client.await(client.admin().status()).nodes().stream()
+                    .map(NodeStatus::kafka)
+                    .collect(Collectors.joining(","));
+        }
+        var access = new BraidTarget.Access(servers, "", "", crewOptions.generators(), 0, false);
+        return use == FrontendTarget.Use.TOPIC
+                ? new KafkaTarget(workload, new KafkaTarget.Cluster("A topic in Braid", nodes, doors, Map.of()), tuning)
+                : new FrontendTarget(workload, use, access, doors, nodes, tuning);
     }
 }

@@ -1,5 +1,7 @@
 package braid.bench.kafka;
 
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
 import braid.bench.system.Assignment;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
@@ -27,7 +29,7 @@ final class KafkaTarget implements Target, Logs {
     private static final long START_NANOS = Duration.ofMinutes(2).toNanos();
 
     /** Kafka's brokers, or Braid's frontends. */
-    record Cluster(String name, Processes brokers, String servers, Map<String, String> topicSettings) {}
+    record Cluster(String name, @Nullable Processes brokers, String servers, Map<String, String> topicSettings) {}
 
     private final Workload workload;
     private final Cluster cluster;
@@ -39,11 +41,17 @@ final class KafkaTarget implements Target, Logs {
         this.cluster = cluster;
         this.tuning = tuning;
         try (Admin admin = Admin.create(settings("admin"))) {
-            awaitBrokers(admin);
+            if (cluster.brokers != null) {
+                awaitBrokers(admin, cluster.brokers);
+            }
             Map<String, String> settings = new HashMap<>(cluster.topicSettings);
             settings.put("retention.ms", Long.toString(Math.round(workload.retention() * 1000)));
             NewTopic topic = new NewTopic(TOPIC, workload.streams(), (short) REPLICAS);
             admin.createTopics(List.of(topic.configs(settings))).all().get();
+        } catch (ExecutionException failure) {
+            if (!(failure.getCause() instanceof TopicExistsException)) { // Another generator was first.
+                throw failure;
+            }
         }
     }
 
@@ -125,7 +133,7 @@ final class KafkaTarget implements Target, Logs {
 
     @Override
     public Optional<Processes> processes() {
-        return Optional.of(cluster.brokers);
+        return Optional.ofNullable(cluster.brokers);
     }
 
     @Override
@@ -139,10 +147,10 @@ final class KafkaTarget implements Target, Logs {
         return settings;
     }
 
-    private void awaitBrokers(Admin admin) throws InterruptedException, ExecutionException {
+    private static void awaitBrokers(Admin admin, Processes brokers) throws InterruptedException, ExecutionException {
         long start = System.nanoTime();
-        while (admin.describeCluster().nodes().get().size() < cluster.brokers.count()) {
-            Optional<String> crash = cluster.brokers.findCrash();
+        while (admin.describeCluster().nodes().get().size() < brokers.count()) {
+            Optional<String> crash = brokers.findCrash();
             if (crash.isPresent() || System.nanoTime() - start > START_NANOS) {
                 throw new BraidException(ErrorCode.TIMED_OUT, crash.orElse("Not all brokers have started."));
             }

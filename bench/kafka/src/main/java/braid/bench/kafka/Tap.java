@@ -73,7 +73,11 @@ final class Tap {
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-    Tap(BraidClient client, String feed) {
+    /** Otherwise the feed has other generators' writes too, and the final counts show a write that was saved twice. */
+    private final boolean expectsAll;
+
+    Tap(BraidClient client, String feed, boolean expectsAll) {
+        this.expectsAll = expectsAll;
         int streams = client.await(client.describe(feed)).streams();
         for (int first = 0; first < Math.min(streams, THREADS); first++) {
             int[] share = IntStream.iterate(first, stream -> stream < streams, stream -> stream + THREADS)
@@ -105,10 +109,11 @@ final class Tap {
                             change.value(),
                             () -> requireNonNull(change.headers().get(0).value()));
                     Expected expected = byBody.remove(body);
-                    if (expected == null) {
+                    if (expected != null) {
+                        expected.onSeen(scan);
+                    } else if (expectsAll) {
                         throw new IllegalStateException("A write was saved twice: " + body.text());
                     }
-                    expected.onSeen(scan);
                 }
             }
         } catch (RuntimeException e) {
