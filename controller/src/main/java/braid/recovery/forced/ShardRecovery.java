@@ -8,7 +8,7 @@ import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
-import braid.catalog.EmptyStart;
+import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -26,7 +26,6 @@ import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.ShardRange;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.FindSilentNodes;
@@ -172,16 +171,13 @@ public final class ShardRecovery {
     }
 
     /** A successor that has not begun has nothing to lose. */
-    private void noteIfEmpty(Draft draft, Recovered step) {
-        ShardRange range =
-                step.shard() == Catalog.SHARD ? null : catalog.shardMap().range(step.shard());
-        boolean hasServed = step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard());
-        if (range != null && step.lastTerm() == 0 && hasServed && AdoptedVersion.in(catalog) >= 9) {
-            draft.put(
-                    EmptyStart.KIND,
-                    step.shard(),
-                    new EmptyStart(range, catalog.edition().version()));
-        }
+    private Catalog.Recovery recoveryBy(Recovered step, long shift) {
+        Catalog.Recovery recovery = Catalog.Recovery.of(step.shard(), step.stamp(), shift, context.loop());
+        boolean hasServed = step.shard() != Catalog.SHARD
+                && (step.shard() < catalog.foundingShards() || !hasNotBegun(step.shard()));
+        return step.lastTerm() == 0 && hasServed
+                ? recovery.beganEmptyAt(catalog.edition().version())
+                : recovery;
     }
 
     private void record(Draft draft, List<Recovered> steps) {
@@ -191,16 +187,14 @@ public final class ShardRecovery {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
-                        new Forced(
-                                        0,
-                                        Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
-                                        step.survivor(),
-                                        step.missing(),
-                                        0)
-                                .amid(catalog.shardMap(), this::hasNotBegun),
+                        new Forced(0, recoveryBy(step, shift), step.survivor(), step.missing(), 0)
+                                .amid(catalog.shardMap(), this::hasNotBegun)
+                                .withCompacted(
+                                        number == catalog.recoveries().size()
+                                                ? Keeping.compactedIn(catalog)
+                                                : List.of()),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
-                noteIfEmpty(draft, step);
                 draft.put(
                         Schema.TAKEOVER,
                         shard,

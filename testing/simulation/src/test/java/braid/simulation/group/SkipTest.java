@@ -32,6 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group passes over one named change, and no other. */
 class SkipTest {
@@ -84,16 +86,19 @@ class SkipTest {
         });
     }
 
-    @Test
-    void aValueThatOnlyANamedWriterCanSaveGetsItsCopyToo() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, Limits.NAME_CHARS})
+    void aValueThatOnlyANamedWriterCanSaveGetsItsCopyToo(int nameChars) {
+        String table = "r".repeat(nameChars);
+        rig.world.await(rig.client.admin().createTable(table, 2));
         Bytes value = Bytes.utf8("x".repeat(2 << 20));
         var source = rig.world.await(rig.client.openNamedWriter("source"));
         source.put("orders", Bytes.utf8("large"), value, Bytes.utf8("1"));
         rig.world.await(source.flush());
 
-        skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)).deadLetters("rejects"));
+        skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)).deadLetters(table));
 
-        assertThat(read(ReadOptions.feed("rejects"))).map(Change::value).containsExactly(value);
+        assertThat(read(ReadOptions.feed(table))).map(Change::value).containsExactly(value);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
+import braid.link.Versions;
 import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.protocol.TopicAdminProtocol.GrowTable;
@@ -49,6 +50,20 @@ final class PinnedSnapshotsTest extends TopicStory {
         grow();
         setPartitioner(Partitioner.MURMUR2);
         write("a=1");
+
+        assertThat(keysOfASnapshot()).containsExactly("a");
+    }
+
+    @Test
+    void anOperatorCanVouchForATableThatGrewBeforeTheUpgrade() {
+        firstRelease = new Versions(Versions.FIRST, Versions.FIRST);
+        startWith(1, Partitioner.AUTO);
+        grow();
+        write("a=1");
+        upgradeToThisRelease();
+        assertThatThrownBy(this::keysOfASnapshot).hasMessageContaining("--complete");
+
+        world.await(cluster.operator.admin().declareComplete(TOPIC));
 
         assertThat(keysOfASnapshot()).containsExactly("a");
     }
