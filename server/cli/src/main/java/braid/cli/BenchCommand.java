@@ -1,12 +1,12 @@
 package braid.cli;
 
-import braid.bench.run.CrewOptions;
 import braid.bench.cluster.BraidTarget;
 import braid.bench.cluster.HttpReader;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.crew.Share;
 import braid.bench.run.BenchRun;
+import braid.bench.run.CrewOptions;
 import braid.bench.run.Report;
 import braid.bench.run.RunOptions;
 import braid.bench.workload.Workload;

@@ -48,7 +48,13 @@ final class FrontendTarget implements Target {
     private final @Nullable Tap tap;
     private final Producers producers = new Producers();
 
-    FrontendTarget(Workload workload, Use use, BraidTarget.Access access, String doors, @Nullable LocalNodes nodes, Tuning tuning) {
+    FrontendTarget(
+            Workload workload,
+            Use use,
+            BraidTarget.Access access,
+            String doors,
+            @Nullable LocalNodes nodes,
+            Tuning tuning) {
         this.workload = workload;
         this.use = use;
         this.tuning = tuning;

@@ -1,7 +1,5 @@
 package braid.bench.kafka;
 
-import org.apache.kafka.common.errors.TopicExistsException;
-import org.jspecify.annotations.Nullable;
 import braid.bench.system.Assignment;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
@@ -21,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
 
 /** One topic, into which every change is copied. Each of the tables' partitions goes whole to one of the topic's. */
 final class KafkaTarget implements Target, Logs {
