@@ -42,7 +42,7 @@ final class ProxyCount {
 
     /** Returns the number for the next second. It rises at once, and falls when one fewer would have time to spare. */
     int next(int present, long microsASecond, int nodes) {
-        needed = Math.max(Math.min(microsASecond / microsOfAProxy, WideCluster.mostProxies(nodes)), needed * MEMORY);
+        needed = Math.max(microsASecond / microsOfAProxy, needed * MEMORY);
         int enough = (int) Math.ceil(needed);
         int ample = (int) Math.ceil(needed / MARGIN);
         return Math.max(fewest(nodes), Math.min(Math.max(present, enough), ample));

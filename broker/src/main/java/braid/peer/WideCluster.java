@@ -18,9 +18,4 @@ final class WideCluster {
     static long leastTickMicros(int nodes, int cores) {
         return nodes <= MOST_NARROW_NODES ? 0 : Math.max(LEAST_TICK_MICROS, TICK_MICROS_ON_ONE_CORE / cores);
     }
-
-    /** Two levels then fit on the spare followers. Batches that are sent again count as load, and would otherwise make a proxy of every leader. */
-    static int mostProxies(int nodes) {
-        return nodes <= MOST_NARROW_NODES ? Integer.MAX_VALUE : nodes / 6;
-    }
 }

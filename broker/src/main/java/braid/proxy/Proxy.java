@@ -166,9 +166,9 @@ public final class Proxy {
                         ErrorCode.INVALID_ARGUMENT, "Producer session " + batch.session() + " belongs to the nodes.");
             }
         }
-        senders.heard(sender, sentAt, batches);
+        Senders.FirstCopies fresh = senders.heard(sender, sentAt, batches);
         if (sentAt == WRITERS_LEVEL && !context.peers().jammedTogether().isEmpty()) {
-            // A detour would jam too. Each of the writer's sessions now tries another proxy.
+            // A detour would jam too. The writer now tries another proxy.
             BraidException jammed = new BraidException(
                     ErrorCode.UNAVAILABLE,
                     "The links of node " + context.self() + " have jammed. Try another node.",
@@ -177,14 +177,12 @@ public final class Proxy {
             return;
         }
         context.counters().tracer().onProxied(batches);
-        long bytes = 0;
         for (Batch batch : batches) {
             sendOn(router.levelFor(batch.shard(), sentAt), batch);
-            bytes += batch.changes().length();
         }
         batchesForwarded += batches.size();
-        if (sentAt == WRITERS_LEVEL) {
-            context.rounds().onWrite(batches.size(), bytes);
+        if (sentAt == WRITERS_LEVEL && fresh.batches() > 0) {
+            context.rounds().onWrite(fresh.batches(), fresh.bytes());
         }
         forwarding.heard(sender);
     }
@@ -284,9 +282,7 @@ public final class Proxy {
             Futures.whenDone(context.loop(), refusalFor(batch.shard(), code), refuser, refuser);
             return;
         }
-        if (Batch.isPermanent(batch.session())) { // A writer would try another proxy, but an intake has only this one.
-            context.leaders().seekDetour(batch.shard());
-        }
+        context.leaders().seekDetour(batch.shard());
         answer(Ack.refusing(batch, context.leaders().unreachable(batch.shard())));
     }
 

@@ -228,8 +228,10 @@ public final class Router {
         Proxies known = proxies.get(branch);
         if (known == null) {
             List<Integer> helpers = lastIfAvoided(branch.helpers());
-            int sound = (int)
-                    helpers.stream().filter(node -> !catalog.isAvoided(node)).count();
+            // Leaders are the first to be full, so no load makes proxies of them.
+            int sound = (int) followersOf(branch).stream()
+                    .filter(node -> !catalog.isAvoided(node))
+                    .count();
             int inUse = Math.min(divideUp(proxiesOfALevel, branch.siblings()), sound > 0 ? sound : helpers.size());
             known = new Proxies(
                     helpers.subList(0, inUse),

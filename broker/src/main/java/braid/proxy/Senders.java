@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The writers and nodes that send to this node, and the way back to them: one message each a tick. */
@@ -28,8 +29,8 @@ final class Senders {
     private final NodeContext context;
     private final Pacer pacer;
     private final Map<Link, Sender> byLink = new LinkedHashMap<>();
-    private Long2ObjectHashMap<Sender> bySession = new Long2ObjectHashMap<>();
-    private Long2ObjectHashMap<Sender> byOlderSession = new Long2ObjectHashMap<>();
+    private Long2ObjectHashMap<Session> bySession = new Long2ObjectHashMap<>();
+    private Long2ObjectHashMap<Session> byOlderSession = new Long2ObjectHashMap<>();
     private List<Sender> owed = new ArrayList<>();
     private boolean isHurried;
 
@@ -45,6 +46,18 @@ final class Senders {
         }
     }
 
+    private static final class Session {
+        Sender sender;
+        long highestNumber = Long.MIN_VALUE;
+
+        Session(Sender sender) {
+            this.sender = sender;
+        }
+    }
+
+    /** The batches of a message that this node has not seen before. Only they are load: more proxies would not make the others fewer. */
+    record FirstCopies(int batches, long bytes) {}
+
     Senders(NodeContext context) {
         this.context = context;
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::flush);
@@ -55,26 +68,40 @@ final class Senders {
     }
 
     /** Notes that the answers on these batches' sessions go to this link from now on. */
-    void heard(Link link, int level, List<Batch> batches) {
+    FirstCopies heard(Link link, int level, List<Batch> batches) {
         Sender sender = byLink.computeIfAbsent(link, this::follow);
         sender.level = Math.max(sender.level, level);
+        int firstCopies = 0;
+        long bytes = 0;
         for (Batch batch : batches) {
             long key = key(batch.session(), batch.shard());
-            if (bySession.get(key) != sender) { // Storing what is there already would make work for the collector.
-                bySession.put(key, sender);
+            Session session = bySession.get(key);
+            if (session == null) {
+                session = Objects.requireNonNullElseGet(byOlderSession.get(key), () -> new Session(sender));
+                bySession.put(key, session);
+            }
+            if (session.sender != sender) { // Storing what is there already would make work for the collector.
+                session.sender = sender;
+            }
+            if (batch.number() > session.highestNumber) {
+                session.highestNumber = batch.number();
+                firstCopies++;
+                bytes += batch.changes().length();
             }
         }
         long tick = context.tickMicros();
         pacer.setTick(tick, tick * (level == WRITERS_LEVEL ? TO_WRITERS_PERCENT : TO_PROXIES_PERCENT) / 100);
+        return new FirstCopies(firstCopies, bytes);
     }
 
     void answer(Ack ack) {
         long key = key(ack.session(), ack.shard());
-        Sender sender = bySession.get(key);
-        sender = sender != null ? sender : byOlderSession.get(key);
-        if (sender == null) {
+        Session session = bySession.get(key);
+        session = session != null ? session : byOlderSession.get(key);
+        if (session == null) {
             return;
         }
+        Sender sender = session.sender;
         if (sender.answers.isEmpty()) {
             owed.add(sender);
             pacer.request();

@@ -21,17 +21,6 @@ class ProxyCountTest {
     }
 
     @Test
-    void aStormOfResentBatchesMakesProxiesOfOnlyASixthOfAWideCluster() {
-        ProxyCount count = new ProxyCount(1);
-        int proxies = count.next(9, 50_000_000, 144);
-        assertThat(proxies).isEqualTo(24);
-        for (int second = 0; second < 8; second++) {
-            proxies = count.next(proxies, 0, 144);
-        }
-        assertThat(proxies).isEqualTo(9);
-    }
-
-    @Test
     void aLoadThatWaversByATenthDoesNotMoveTheWriters() {
         Random random = new Random(1);
         for (int run = 0; run < 1_000; run++) {

@@ -3,7 +3,6 @@ package braid.client;
 import braid.host.Loop;
 import braid.link.Link;
 import braid.link.LinkProtocol.ReadBeat;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,25 +62,34 @@ final class LateProxies {
         answeredThrough.remove(link);
     }
 
-    /** Asks the next proxy at the first sign, and goes there if that answers promptly and the first is still late a little later. */
-    void look(List<ProducerSession> busy, Collection<ProducerSession> all) {
+    /**
+     * Asks the next proxy at the first sign, and goes there if that answers promptly and the first is still late a little later. Returns
+     * whether it went.
+     */
+    boolean look(List<ProducerSession> busy) {
         long now = loop.nowMicros();
         long patience = (long) slowestMicros + SLACK_MICROS;
         for (int i = 0; i < busy.size() && patience < LONGEST_MICROS; i++) {
             ProducerSession session = busy.get(i);
-            Link way = session.way();
-            if (way != null && session.waitsForSmallBatch(answeredThrough(way), now - patience)) {
-                if (race == null || race.late != way) {
-                    race = startRace(way, session.route.nextLink(), patience);
+            Link link = session.link();
+            Way way = session.way();
+            if (link != null
+                    && session.waitsForSmallBatch(answeredThrough(link), now - patience)
+                    && way.leadsTo(link)
+                    && way.isCalm()) {
+                if (race == null || race.late != link) {
+                    race = startRace(link, way.nextLink(), patience);
                 } else if (race.isOvertaken && now - race.began >= patience / 2) {
                     observe(2 * patience); // If the next one is late too, neither is to blame.
-                    all.forEach(each -> each.divertFrom(way));
+                    way.leave(link);
                     race = null;
+                    return true;
                 }
-                return;
+                return false;
             }
         }
         race = null;
+        return false;
     }
 
     /** A slow answer shows that the next proxy has stalled too, or this writer. */

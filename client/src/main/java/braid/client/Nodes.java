@@ -128,6 +128,13 @@ final class Nodes {
         return connect(contact(address), address);
     }
 
+    /** Counts a link as in use. */
+    void keep(Link link) {
+        contacts.values().stream()
+                .filter(contact -> contact.link == link)
+                .forEach(contact -> contact.usedAt = loop.nowMicros());
+    }
+
     /** Returns whether a node answers. If not, dials it for the next time. */
     boolean probe(String address) {
         return spareLink(address).answers();

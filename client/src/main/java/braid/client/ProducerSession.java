@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A writer's way to one shard. Writes become numbered batches, which are sent until acknowledged.
+ * A writer's dealings with one shard. Writes become numbered batches, which are sent until acknowledged.
  *
  * <p>Only a refusal of the oldest batch is acted on, since a later one is refused merely for following it. So one
  * fault causes one resend, however many batches it caught.
@@ -37,11 +37,22 @@ final class ProducerSession {
     /** Longer than a change of leader takes. */
     private static final long PATIENCE_MICROS = 2_000_000;
 
+    /** A proxy that has saved a batch this lately works, and a silence is the shard's own. */
+    private static final long LATELY_MICROS = 400_000;
+
+    /** A proxy that is cut off finds that out only after a longer silence than this. */
+    private static final long JUST_NOW_MICROS = 100_000;
+
+    /** Time for a proxy to find a detour to the shard, or that its doubt was wrong. */
+    private static final long DETOUR_MICROS = 400_000;
+
+    private static final long ON_A_SPARE_MICROS = 5_000_000;
+    private static final long NOT_REFUSED = Long.MAX_VALUE;
+
     private static final long LOOK_AT_UPLOAD_MICROS = 100_000;
     private static final int UPLOAD_BYTES = 32 << 10;
 
     private static final int MAX_STALL_DOUBLINGS = 2;
-    private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
 
     /** A change of leader takes so many tries. They wait for no more than the next tick. */
@@ -82,7 +93,6 @@ final class ProducerSession {
     }
 
     final ShardRange range;
-    final Route route;
 
     /** Whether {@link ProducerSessions} has it among those with work. */
     boolean listed;
@@ -97,7 +107,6 @@ final class ProducerSession {
     private final int shard;
     private final Loop loop;
     private final Outcomes outcomes;
-    private final WriteProgress progress;
     private final LateProxies lateProxies;
     private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
@@ -117,6 +126,18 @@ final class ProducerSession {
 
     /** A point in the shard's log that is not before any acknowledged write, of any session, unless that was reported as lost. */
     private LogPoint reached = LogPoint.START;
+
+    /** The way that the session shares with the others, and the one that it takes: that, or for a while a spare. */
+    private Way home;
+
+    private Way way;
+    private long leftHomeAt;
+
+    /** Whether the last batch was saved on a spare way. The proxy at home has then had its time. */
+    private boolean savedOnASpare;
+
+    /** Since when the way has said that it cannot reach the shard. */
+    private long refusedSince = NOT_REFUSED;
 
     /** Where the present attempt went. A refusal from anywhere else is stale. */
     private @Nullable Link link;
@@ -142,8 +163,8 @@ final class ProducerSession {
     /** How long the last saved batch took from its first copy. While all take long, so long a silence is no sign of a bad proxy. */
     private long lastWaitMicros;
 
-    /** How many proxies have been left since the last progress. */
-    private int stalls;
+    /** Whether the oldest batch has been sent again for want of progress. */
+    private boolean hasStalled;
 
     private int retries;
 
@@ -151,9 +172,8 @@ final class ProducerSession {
     ProducerSession(
             ShardRange range,
             Loop loop,
-            Route route,
+            Way way,
             Outcomes outcomes,
-            WriteProgress progress,
             LateProxies lateProxies,
             OversizeQueue overdrafts,
             Runnable wantsToSend,
@@ -166,18 +186,23 @@ final class ProducerSession {
         this.began = range.since();
         this.loop = loop;
         this.deadlines = new Deadlines(loop);
-        this.route = route;
+        this.home = way;
+        this.way = way;
         this.outcomes = outcomes;
-        this.progress = progress;
         this.lateProxies = lateProxies;
         this.wantsToSend = wantsToSend;
         this.whenOpened = whenOpened;
     }
 
+    void belongTo(Way shared) {
+        if (shared != home) {
+            home = shared;
+            way = shared;
+        }
+    }
+
     void add(PendingWrites write) {
         if (isIdle()) {
-            route.tryReturn();
-            route.avoidLostNode();
             waitingSince = loop.nowMicros();
             lastWaitMicros = waitingSince - savedAt > STALL_MICROS ? 0 : lastWaitMicros;
             if (waitingSince - savedAt > idleMicros()) {
@@ -270,7 +295,7 @@ final class ProducerSession {
         if (isOpened()) {
             waitingSince = loop.nowMicros();
         } else if (!paused && !opening) {
-            link = route.link();
+            link = way.link();
             open(link);
         }
     }
@@ -286,7 +311,7 @@ final class ProducerSession {
             long before = id;
             Futures.whenDone(
                     loop,
-                    route.link().call(new OpenSession(shard)),
+                    way.link().call(new OpenSession(shard)),
                     answer -> {
                         if (isIdle() && id == before && reached.equals(LogPoint.START)) {
                             onOpened(answer);
@@ -302,6 +327,9 @@ final class ProducerSession {
 
     /** Hands over the batches that should go now. */
     void send(BiConsumer<Link, Batch> out) {
+        if (link != null && way.hasAbandoned(link) && !way.leadsTo(link) && !isGivenTime()) {
+            rewind();
+        }
         if (isIdle() || paused || opening || outcomes.hasStopped()) {
             return;
         }
@@ -317,7 +345,14 @@ final class ProducerSession {
             return;
         }
         moved = false;
-        Link through = route.link();
+        long now = loop.nowMicros();
+        if (way != home && now - leftHomeAt > ON_A_SPARE_MICROS && refusedSince == NOT_REFUSED && !hasStalled) {
+            way = home;
+        }
+        Link through = way.link();
+        if (link != null && link != through && inFlight.stream().anyMatch(each -> each.sent)) {
+            return; // Later batches could overtake those, and sending those again would add to the load.
+        }
         link = through;
         if (opened == null || stale) {
             open(through);
@@ -326,10 +361,12 @@ final class ProducerSession {
         if (!through.isWritable()) {
             return;
         }
-        long now = loop.nowMicros();
+        if (!inFlight.isEmpty() && inFlight.element().sent) {
+            window.onUnanswered(now - inFlight.element().sentAt);
+        }
         int bytes = 0;
         for (InFlight each : inFlight) {
-            if (!each.sent && window.hasRoom(bytes)) {
+            if (!each.sent && !each.isSaved() && window.hasRoom(bytes)) {
                 if (!mayGo(each.changes.length(), bytes)) {
                     return;
                 }
@@ -350,13 +387,15 @@ final class ProducerSession {
 
     void onAck(Link from, Ack ack) {
         if (ack.session() == id && !inFlight.isEmpty()) {
-            deadlines.onAck(ack, inFlight.element().sentAt);
+            // The answer may be to any copy. Taken for the last one's, it would cut short the life that a slow way needs.
+            deadlines.onAck(ack, inFlight.element().firstSentAt);
         }
         if (ack.session() != id || (ack.failure() != null && from != link)) {
             return;
         }
         for (InFlight each : inFlight) {
-            if (each.number == ack.number() && each.sent && !each.isSaved()) {
+            // An earlier copy may be saved while the batch waits to go again.
+            if (each.number == ack.number() && (each.sent || ack.failure() == null) && !each.isSaved()) {
                 each.answer = ack;
                 if (from == link) {
                     lateProxies.onAnswered(from, each.sentAt);
@@ -372,6 +411,7 @@ final class ProducerSession {
             }
             InFlight saved = inFlight.remove();
             reached = answer.point();
+            moved = false;
             onProgress();
             lastWaitMicros = savedAt - saved.firstSentAt;
             window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
@@ -390,8 +430,12 @@ final class ProducerSession {
 
     /** Returns the link on which the batches in flight went. */
     @Nullable
-    Link way() {
+    Link link() {
         return link;
+    }
+
+    Way way() {
+        return way;
     }
 
     /** Returns whether a batch that went between two times is unanswered, and none is so large that its upload may take long. */
@@ -405,17 +449,6 @@ final class ProducerSession {
                                 each.sent && each.answer == null && each.sentAt > after && each.sentAt < before);
     }
 
-    /** Goes on through the next proxy, at the same pace. */
-    void divertFrom(Link late) {
-        if (route.leadsTo(late) && !isGivenTime()) {
-            route.moveOn();
-            if (!paused) {
-                rewind();
-                wantsToSend.run();
-            }
-        }
-    }
-
     void onLost(Link lost, BraidException why) {
         if (lost != link || isGivenTime()) {
             return;
@@ -424,30 +457,42 @@ final class ProducerSession {
             link = null;
         } else if (why.isRetryable()) {
             waitingSince = loop.nowMicros();
-            startOver(route.moveOn(why));
+            pauseFor(way.onLost(lost, why));
+            if (!way.hasLeftACalm()) {
+                window.onSetback();
+            }
         } else {
             fail(why);
         }
     }
 
     /**
-     * Tries another proxy if nothing has been saved for a while: one that is cut off still answers pings. It waits
-     * longer with one that works for other shards.
+     * Sends again if nothing has been saved for a while, since an answer can be lost. If the proxy saves nothing for other shards either,
+     * the whole way leaves it. If it does, the session waits longer, and only the second time goes round it.
      */
     void watch() {
         long now = loop.nowMicros();
         if (isUploading(now)) {
             deadlines.onSlowWay(now - inFlight.element().sentAt);
         }
-        if (isIdle() || now - waitingSince <= stallMicros() || isGivenTime()) {
+        if (link != null && isGivenTime()) {
+            way.keep(link);
             return;
         }
-        if (now - waitingSince > PATIENCE_MICROS || !progress.isMadeThrough(route.link())) {
-            // Silence may be overload, which resending at a steady rate would only feed.
-            silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
-            leaveProxy();
-            startOver(0);
+        boolean servesOthers = now - way.savedAt() < LATELY_MICROS;
+        if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
+            return;
         }
+        if (servesOthers && hasStalled) {
+            goRound();
+        } else if (!servesOthers && link != null) {
+            way.leave(link);
+        }
+        // Silence may be overload, which resending at a steady rate would only feed.
+        silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
+        hasStalled = true;
+        waitingSince = now;
+        startOver(0);
     }
 
     private long stallMicros() {
@@ -475,12 +520,6 @@ final class ProducerSession {
 
     private boolean hasMuchInFlight() {
         return inFlight.stream().mapToInt(each -> each.changes.length()).sum() > UPLOAD_BYTES;
-    }
-
-    void returnToPreferredProxy() {
-        if (!isGivenTime() && route.tryReturn()) {
-            startOver(0);
-        }
     }
 
     /** Fails every write, sent or not. */
@@ -601,15 +640,28 @@ final class ProducerSession {
         savedAt = loop.nowMicros();
         waitingSince = savedAt;
         silentStalls = 0;
-        stalls = 0;
+        hasStalled = false;
+        refusedSince = NOT_REFUSED;
+        savedOnASpare = way != home;
         retries = 0;
-        route.onProgress();
+        way.onSaved();
     }
 
-    private void leaveProxy() {
-        stalls++;
-        waitingSince = loop.nowMicros();
-        route.moveOn();
+    /** Hears that the proxy cannot reach the shard, and returns whether the next copy goes to another. */
+    private boolean onUnreachable() {
+        long now = loop.nowMicros();
+        long silentSince = refusedSince == NOT_REFUSED ? now - JUST_NOW_MICROS : refusedSince;
+        refusedSince = Math.min(refusedSince, now);
+        waitingSince = now;
+        if (way.savedAt() < silentSince || now - refusedSince >= DETOUR_MICROS || (savedOnASpare && way == home)) {
+            goRound();
+        }
+        return !way.leadsTo(link);
+    }
+
+    private void goRound() {
+        leftHomeAt = loop.nowMicros();
+        way = way.round(link);
     }
 
     private void onRefused(BraidException why, LogPoint logEnd) {
@@ -618,14 +670,13 @@ final class ProducerSession {
             // A new leader says one of these first. Its log may lack later batches that an earlier leader called saved.
             inFlight.forEach(each -> each.answer = null);
         }
+        if (why.code() == ErrorCode.TIMED_OUT) {
+            waitingSince = loop.nowMicros(); // Only the leader says so, so the way works.
+        }
         if (outcomes.waitsOut(why)) {
-            // The proxy may be cut from the shard. If the shard is down, trying them all would only cost links.
-            boolean leaves = why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES;
-            if (leaves) {
-                leaveProxy();
-            }
+            boolean leaves = why.code() == ErrorCode.UNAVAILABLE && onUnreachable();
             // What one proxy has asked for need not hold up the first tries of others.
-            boolean isAdviceStale = leaves && route.hasAlternative() && retries < QUICK_RETRIES;
+            boolean isAdviceStale = leaves && retries < QUICK_RETRIES;
             startOver(pauseBeforeRetry(isAdviceStale ? 0 : why.retryAfterMillis() * 1000L));
             return;
         }
@@ -704,10 +755,14 @@ final class ProducerSession {
     }
 
     private void startOver(long pauseMicros) {
+        window.onSetback();
+        pauseFor(pauseMicros);
+    }
+
+    private void pauseFor(long pauseMicros) {
         rewind();
         long current = attempt;
         paused = true;
-        window.onSetback();
         loop.schedule(pauseMicros, () -> {
             if (current == attempt) {
                 paused = false;

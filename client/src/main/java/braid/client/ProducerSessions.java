@@ -27,7 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
-/** A writer's producer sessions, whose batches travel together: one message to each proxy a tick. Owned by the loop. */
+/** A writer's producer sessions, whose batches travel together: one message a tick on each {@link Way}. Owned by the loop. */
 final class ProducerSessions implements EndedSessions.Successors {
     private static final long WATCH_MICROS = 100_000;
 
@@ -40,11 +40,10 @@ final class ProducerSessions implements EndedSessions.Successors {
 
     private final Nodes nodes;
     private final Outcomes outcomes;
-    private final WriteProgress progress;
     private final LateProxies lateProxies;
     private final OversizeQueue overdrafts;
     private final Runnable wantsToSend;
-    private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
+    private final TreeMap<Integer, Way> wayFromShard = new TreeMap<>();
     private final IntConsumer doubtsShards;
     private final EndedSessions ended;
     private final EarlierWrites earlier;
@@ -71,16 +70,12 @@ final class ProducerSessions implements EndedSessions.Successors {
         this.earlier = new EarlierWrites(nodes, this::reportLoss, this::sendSoon);
         this.outcomes = outcomes;
         this.overdrafts = new OversizeQueue(nodes.loop);
-        this.progress = new WriteProgress(nodes.loop);
         this.lateProxies = new LateProxies(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
         nodes.dispatcher.on(Resend.class, this::onResend);
         nodes.onWritable(wantsToSend);
-        nodes.onLost((link, why) -> progress.onLost(link));
-        nodes.onLost((link, why) -> lateProxies.onLost(link));
-        nodes.onLost((link, why) -> all().forEach(session -> session.onLost(link, why)));
-        nodes.onLost((link, why) -> resendSoon());
+        nodes.onLost(this::onLost);
     }
 
     void follow(List<WriteProtocol.Route> named, boolean leadToLeaders) {
@@ -89,12 +84,21 @@ final class ProducerSessions implements EndedSessions.Successors {
             return;
         }
         routes = named;
-        proxiesFromShard.clear();
+        TreeMap<Integer, Way> before = new TreeMap<>(wayFromShard);
+        wayFromShard.clear();
         for (WriteProtocol.Route route : named) {
             nodes.learn(route.addresses());
-            proxiesFromShard.put(route.firstShard(), route.addresses().isEmpty() ? nodes.known() : route.addresses());
+            List<String> addresses = route.addresses().isEmpty() ? nodes.known() : route.addresses();
+            Map.Entry<Integer, Way> old = before.floorEntry(route.firstShard());
+            Way way = old == null
+                    ? new Way(nodes, addresses)
+                    : old.getKey() == route.firstShard()
+                            ? old.getValue()
+                            : old.getValue().fork();
+            way.prefer(addresses);
+            wayFromShard.put(route.firstShard(), way);
         }
-        byShard.forEach((shard, session) -> session.route.prefer(proxiesOf(shard)));
+        all().forEach(session -> session.belongTo(wayTo(session.range.shard())));
     }
 
     /** Returns the shards among which to place writes. Any thread may call. */
@@ -290,9 +294,6 @@ final class ProducerSessions implements EndedSessions.Successors {
 
     private void onWritten(Link from, Written written) {
         namedTickMicros = written.tickMicros();
-        if (written.acks().stream().anyMatch(ack -> ack.failure() == null)) {
-            progress.onSaved(from);
-        }
         for (Ack ack : written.acks()) {
             ProducerSession session = byShard.get(ack.shard());
             if (session != null) {
@@ -307,6 +308,13 @@ final class ProducerSessions implements EndedSessions.Successors {
             written.acks().forEach(ack -> session.onAck(from, ack));
         }
         ended.advance();
+    }
+
+    private void onLost(Link link, BraidException why) {
+        lateProxies.onLost(link);
+        wayFromShard.values().forEach(way -> way.noteLoss(link));
+        all().forEach(session -> session.onLost(link, why));
+        resendSoon();
     }
 
     private void onResend(Link from, Resend resend) {
@@ -331,18 +339,15 @@ final class ProducerSessions implements EndedSessions.Successors {
             wantsToSend.run();
         }
         forgetIdle();
-        leaveLateProxy();
-        for (ProducerSession session : busy) {
-            session.watch();
-            session.returnToPreferredProxy();
+        if (leaveLateProxy()) {
+            wantsToSend.run();
         }
+        busy.forEach(ProducerSession::watch);
         keepWatching();
     }
 
-    private void leaveLateProxy() {
-        if (!direct) {
-            lateProxies.look(busy, byShard.values());
-        }
+    private boolean leaveLateProxy() {
+        return !direct && lateProxies.look(busy);
     }
 
     private void forgetIdle() {
@@ -365,9 +370,8 @@ final class ProducerSessions implements EndedSessions.Successors {
             session = new ProducerSession(
                     range,
                     nodes.loop,
-                    Route.preferring(nodes, proxiesOf(range.shard())),
+                    wayTo(range.shard()),
                     outcomes,
-                    progress,
                     lateProxies,
                     overdrafts,
                     wantsToSend,
@@ -378,8 +382,8 @@ final class ProducerSessions implements EndedSessions.Successors {
         return session;
     }
 
-    private List<String> proxiesOf(int shard) {
-        return proxiesFromShard.floorEntry(shard).getValue();
+    private Way wayTo(int shard) {
+        return wayFromShard.floorEntry(shard).getValue();
     }
 
     private List<ProducerSession> all() {

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which node a session, a subscription or a call goes through: the first choice while it works, and else the next. */
+/** Which node a writer, a subscription or a call goes through: the first choice while it works, and else the next. */
 final class Route {
     private static final int IMMEDIATE_MOVES = 2;
     private static final long PAUSE_STEP_MICROS = 5_000;
@@ -22,8 +22,15 @@ final class Route {
 
     private static final int DIALLED_AHEAD = 4;
 
+    /** When nodes other than the preferred ones are tried. */
+    private enum Others {
+        IN_TURN,
+        IF_ALL_ARE_LOST,
+        NEVER
+    }
+
     private final Nodes nodes;
-    private final boolean pinned;
+    private final Others others;
     private List<String> preferred;
     private String address;
     private long movedAt;
@@ -31,21 +38,36 @@ final class Route {
     private boolean untried;
     private boolean dialledAhead;
 
-    private Route(Nodes nodes, List<String> preferred, boolean pinned) {
+    private Route(Nodes nodes, List<String> preferred, Others others, String address) {
         this.nodes = nodes;
-        this.pinned = pinned;
+        this.others = others;
         this.preferred = preferred;
-        this.address = preferred.get(0);
+        this.address = address;
         avoidLostNode();
     }
 
     /** Returns a route through these nodes, or when they fail through any other. */
     static Route preferring(Nodes nodes, List<String> addresses) {
-        return new Route(nodes, addresses, false);
+        return new Route(nodes, addresses, Others.IN_TURN, addresses.get(0));
+    }
+
+    /** Returns a route that takes other nodes only while all of these are lost. */
+    static Route keepingTo(Nodes nodes, List<String> addresses) {
+        return new Route(nodes, addresses, Others.IF_ALL_ARE_LOST, addresses.get(0));
     }
 
     static Route pinned(Nodes nodes, List<String> addresses) {
-        return new Route(nodes, addresses, true);
+        return new Route(nodes, addresses, Others.NEVER, addresses.get(0));
+    }
+
+    /** Returns a route like this one, from the same node on. */
+    Route fork() {
+        return new Route(nodes, preferred, others, address);
+    }
+
+    /** The same, but it tries every known node in turn. */
+    Route forkAnywhere() {
+        return new Route(nodes, preferred, Others.IN_TURN, address);
     }
 
     /** Changes where {@link #tryReturn()} leads. */
@@ -80,7 +102,7 @@ final class Route {
     }
 
     boolean hasAlternative() {
-        return (pinned ? preferred.size() : nodes.count()) > 1;
+        return (others == Others.NEVER ? preferred.size() : nodes.count()) > 1;
     }
 
     boolean leadsTo(Link link) {
@@ -112,12 +134,11 @@ final class Route {
     }
 
     void moveOn() {
-        List<String> others = others();
-        List<String> unshunned =
-                others.stream().filter(next -> !nodes.isShunned(next)).toList();
+        List<String> ring = others();
+        List<String> unshunned = ring.stream().filter(next -> !nodes.isShunned(next)).toList();
         Stream<String> proven =
                 dialledAhead ? unshunned.stream().limit(DIALLED_AHEAD).filter(nodes::probe) : Stream.empty();
-        String next = Stream.of(proven, unshunned.stream(), others.stream())
+        String next = Stream.of(proven, unshunned.stream(), ring.stream())
                 .flatMap(each -> each)
                 .findFirst()
                 .orElse(address);
@@ -154,7 +175,9 @@ final class Route {
     /** Returns the nodes to try after the present one, in order. */
     private List<String> others() {
         Set<String> all = new LinkedHashSet<>(preferred);
-        if (!pinned) {
+        if (others == Others.IN_TURN
+                || (others == Others.IF_ALL_ARE_LOST
+                        && preferred.stream().allMatch(node -> node.equals(address) || nodes.isLost(node)))) {
             all.addAll(nodes.known());
         }
         List<String> ring = new ArrayList<>(all);

@@ -28,6 +28,9 @@ final class SendWindow {
 
     private static final long MOST_COVERED_MICROS = 2_000_000;
 
+    /** After a longer silence the leader is more likely gone than far. */
+    private static final long MOST_UNANSWERED_MICROS = 300_000;
+
     /** The usual rate is learnt in about this time, and under a backlog it is forgotten in the other. */
     private static final double MEMORY_MICROS = 1_000_000;
 
@@ -36,13 +39,14 @@ final class SendWindow {
     private final DelayWindow window = new DelayWindow(MIN_BYTES, 2 * MIN_BYTES, MAX_BYTES, 1);
     private double usualBytesPerMicro;
     private long coveredMicros = LEAST_COVERED_MICROS;
+    private long unansweredMicros;
     private long savedAt;
 
-    /** After a setback the first batches are likely to be refused too, so few go until one is saved. */
+    /** After a setback the next copy is likely to be refused too, or to be needless, so only one goes until it is answered. */
     private boolean probing;
 
     boolean hasRoom(int bytesSent) {
-        return bytesSent < bytes();
+        return probing ? bytesSent == 0 : bytesSent < bytes();
     }
 
     boolean fits(int batchBytes) {
@@ -61,8 +65,14 @@ final class SendWindow {
                 Math.max(0, 1 - Math.abs(now - savedAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
         usualBytesPerMicro += isUsual ? batchBytes / MEMORY_MICROS : 0;
         coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min((now - sentAt) * 3 / 2, MOST_COVERED_MICROS));
+        unansweredMicros = 0;
         savedAt = now;
         probing = false;
+    }
+
+    /** The round trip is at least as long as the oldest batch has waited. */
+    void onUnanswered(long waitedMicros) {
+        unansweredMicros = Math.min(waitedMicros * 3 / 2, MOST_UNANSWERED_MICROS);
     }
 
     void inherit(SendWindow earlier, double part) {
@@ -72,6 +82,7 @@ final class SendWindow {
 
     void onSetback() {
         window.reset();
+        unansweredMicros = 0;
         probing = true;
     }
 
@@ -85,7 +96,7 @@ final class SendWindow {
     }
 
     private int bytes() {
-        int usual = (int) Math.min(MAX_BYTES, usualBytesPerMicro * coveredMicros);
+        int usual = (int) Math.min(MAX_BYTES, usualBytesPerMicro * Math.max(coveredMicros, unansweredMicros));
         return probing ? window.bytes() : Math.max(window.bytes(), usual);
     }
 }
