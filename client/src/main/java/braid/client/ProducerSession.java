@@ -163,9 +163,6 @@ final class ProducerSession {
     /** How long the last saved batch took from its first copy. While all take long, so long a silence is no sign of a bad proxy. */
     private long lastWaitMicros;
 
-    /** Whether the oldest batch has been sent again for want of progress. */
-    private boolean hasStalled;
-
     private int retries;
 
     /** {@code doubtsShards} hears that the writer's shards may be out of date, with the one that has ended if any. */
@@ -346,7 +343,7 @@ final class ProducerSession {
         }
         moved = false;
         long now = loop.nowMicros();
-        if (way != home && now - leftHomeAt > ON_A_SPARE_MICROS && refusedSince == NOT_REFUSED && !hasStalled) {
+        if (way != home && now - leftHomeAt > ON_A_SPARE_MICROS && refusedSince == NOT_REFUSED && silentStalls == 0) {
             way = home;
         }
         Link through = way.link();
@@ -468,7 +465,7 @@ final class ProducerSession {
 
     /**
      * Sends again if nothing has been saved for a while, since an answer can be lost. If the proxy saves nothing for other shards either,
-     * the whole way leaves it. If it does, the session waits longer, and only the second time goes round it.
+     * the whole way leaves it. If it does, the session waits longer, and then takes the spare way.
      */
     void watch() {
         long now = loop.nowMicros();
@@ -483,14 +480,13 @@ final class ProducerSession {
         if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
             return;
         }
-        if (servesOthers && hasStalled) {
+        if (servesOthers) {
             goRound();
-        } else if (!servesOthers && link != null) {
+        } else if (link != null) {
             way.leave(link);
         }
         // Silence may be overload, which resending at a steady rate would only feed.
         silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
-        hasStalled = true;
         waitingSince = now;
         startOver(0);
     }
@@ -640,7 +636,6 @@ final class ProducerSession {
         savedAt = loop.nowMicros();
         waitingSince = savedAt;
         silentStalls = 0;
-        hasStalled = false;
         refusedSince = NOT_REFUSED;
         savedOnASpare = way != home;
         retries = 0;
