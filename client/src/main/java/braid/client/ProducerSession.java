@@ -384,7 +384,8 @@ final class ProducerSession {
 
     void onAck(Link from, Ack ack) {
         if (ack.session() == id && !inFlight.isEmpty()) {
-            // The answer may be to any copy. Taken for the last one's, it would cut short the life that a slow way needs.
+            // The answer may be to any copy. Taken for the last one's, it would cut short the life that a slow way
+            // needs.
             deadlines.onAck(ack, inFlight.element().firstSentAt);
         }
         if (ack.session() != id || (ack.failure() != null && from != link)) {

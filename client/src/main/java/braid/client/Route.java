@@ -135,7 +135,8 @@ final class Route {
 
     void moveOn() {
         List<String> ring = others();
-        List<String> unshunned = ring.stream().filter(next -> !nodes.isShunned(next)).toList();
+        List<String> unshunned =
+                ring.stream().filter(next -> !nodes.isShunned(next)).toList();
         Stream<String> proven =
                 dialledAhead ? unshunned.stream().limit(DIALLED_AHEAD).filter(nodes::probe) : Stream.empty();
         String next = Stream.of(proven, unshunned.stream(), ring.stream())

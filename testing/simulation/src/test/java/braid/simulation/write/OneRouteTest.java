@@ -41,7 +41,8 @@ final class OneRouteTest extends Story {
         for (Sent each : sent) {
             assertThat(each.batches.stream().filter(batch -> batch.shard() == shard))
                     .hasSizeLessThanOrEqualTo(1);
-            if (each.batches.stream().anyMatch(batch -> !replicasOf(batch.shard()).containsAll(down))) {
+            if (each.batches.stream()
+                    .anyMatch(batch -> !replicasOf(batch.shard()).containsAll(down))) {
                 assertThat(each.to).isEqualTo(proxy.name());
             }
         }
@@ -89,8 +90,8 @@ final class OneRouteTest extends Story {
 
         assertThat(proxy()).isSameAs(proxy);
         Map<Name, Integer> copies = new HashMap<>();
-        sent.forEach(each ->
-                each.batches.forEach(batch -> copies.merge(new Name(batch.session(), batch.number()), 1, Integer::sum)));
+        sent.forEach(each -> each.batches.forEach(
+                batch -> copies.merge(new Name(batch.session(), batch.number()), 1, Integer::sum)));
         assertThat(Set.copyOf(copies.values())).containsOnly(1);
     }
 
@@ -139,7 +140,8 @@ final class OneRouteTest extends Story {
     /** Returns a shard whose nodes hold neither the catalog nor this node. */
     private int shardAwayFrom(SimNode node) {
         return IntStream.range(0, SHARDS)
-                .filter(shard -> !replicasOf(shard).contains(node) && !replicasOf(shard).contains(node(0)))
+                .filter(shard ->
+                        !replicasOf(shard).contains(node) && !replicasOf(shard).contains(node(0)))
                 .findFirst()
                 .orElseThrow();
     }
