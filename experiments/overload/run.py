@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument('steps', nargs='*', metavar='RATE:SECONDS', default=['120000:8', '300000:8', '600000:8', '40000:26'])
+parser.add_argument('steps', nargs='*', metavar='RATE:SECONDS', default=['100000:6', '300000:6', '800000:8', '40000:26'])
 parser.add_argument('--nodes', type=int, default=12)
 parser.add_argument('--writers', type=int, default=64)
 parser.add_argument('--share', type=float, default=0.3, help='of a core for each node')
@@ -23,18 +23,19 @@ parser.add_argument('--slow', type=int, nargs='*', default=[], help='nodes that 
 parser.add_argument('--keep', help='a file for the output of the bench')
 options, for_bench = parser.parse_known_args()
 
-WARMUP_S, PERIOD_MICROS = 16, 20_000
+WARMUP_S, WARMUP_RATE, PERIOD_MICROS = 22, 200_000, 20_000
 LINE = re.compile(r'\s*(-?\d+) s +([\d,]+) writes/s.* max +([\d.]+) ms')
 V2 = Path('/sys/fs/cgroup/cgroup.controllers').exists()
 steps = [tuple(map(int, step.split(':'))) for step in options.steps]
 groups = [Path('/sys/fs/cgroup' if V2 else '/sys/fs/cgroup/cpu', f'braid-overload-{os.getpid()}-{node}') for node in range(options.nodes)]
+cores = sorted(os.sched_getaffinity(0))
 rows = {}
 
 
 def workload():
     tidewell = json.loads(Path('workloads/tidewell.json').read_text())
     loads, second = [], -WARMUP_S
-    for rate, seconds in [(steps[0][0], WARMUP_S)] + steps:
+    for rate, seconds in [(WARMUP_RATE, WARMUP_S - 5), (steps[0][0], 5)] + steps:
         loads += [{**load, 'rate': load['rate'] * rate / 150_000, 'from_s': second, 'to_s': second + seconds} for load in tidewell['loads']]
         second += seconds
     return {**tidewell, 'nodes': options.nodes, 'streams': options.nodes * 2 // 3, 'writers': options.writers, 'flood': True,
@@ -67,6 +68,8 @@ def ration():
     children = subprocess.run(['ps', '-ww', '-o', 'pid=,args=', '--ppid', str(bench.pid)], capture_output=True, text=True)
     for pid, node in re.findall(r'^ *(\d+) .*/node(\d+)', children.stdout, re.M):
         (groups[int(node)] / 'cgroup.procs').write_text(pid)
+        # Spread over several cores, a small share is partly stranded on those that are not in use.
+        subprocess.run(['taskset', '--all-tasks', '--pid', '--cpu-list', str(cores[int(node) % len(cores)]), pid], capture_output=True)
     ends = [sum(seconds for _, seconds in steps[:count]) for count in range(len(steps) + 1)]
     for second, share, of_slow in (-4, 1.5, 1.5), (-1, 1, 1), (ends[1], 1, 1 / 3), (ends[-2], 1, 1), (ends[-1], 0, 0):
         until(second)
@@ -79,7 +82,7 @@ with tempfile.TemporaryDirectory() as folder, open(options.keep or f'{folder}/ou
     for group in groups:
         group.mkdir()
     bench = subprocess.Popen(
-        ['./braid', 'bench', f'{folder}/workload.json', '--report', f'{folder}/report', '--node-java', '-XX:ActiveProcessorCount=2', *for_bench],
+        ['./braid', 'bench', f'{folder}/workload.json', '--report', f'{folder}/report', '--node-java', '-XX:ActiveProcessorCount=1', *for_bench],
         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     try:
         threading.Thread(target=read, args=[output], daemon=True).start()
