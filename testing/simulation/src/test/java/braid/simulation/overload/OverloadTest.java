@@ -29,11 +29,9 @@ final class OverloadTest {
         assertThat(run("trouble=slow", "for=8").breaches()).isEmpty();
     }
 
-    @ExpectedToFail
+    @Test
     void aQuarterOfTheHostsBeingSlowSetsOffNoStorm() {
-        assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches())
-                .as(SYMPTOM)
-                .isEmpty();
+        assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches()).isEmpty();
     }
 
     @ExpectedToFail
