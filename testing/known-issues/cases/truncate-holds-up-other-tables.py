@@ -1,4 +1,4 @@
-"""A large table is truncated, and then a row is added to another.
+"""A large table is truncated and written to, and then a row is added to another.
 
 Control: the row is added first."""
 from rig import *
@@ -10,7 +10,7 @@ postgres.follow(c, f"""create table orders (id int primary key); create table st
                        insert into orders select generate_series(1, {ROWS})""")
 postgres.await_live(c, 'public.stock')
 c.cli('feed', 'create', 'both', '--tables', 'shop.public.orders,shop.public.stock')
-for statement in ['truncate orders', 'insert into stock values (1)'][::-1 if CONTROL else 1]:
+for statement in ['truncate orders; insert into orders values (1)', 'insert into stock values (1)'][::-1 if CONTROL else 1]:
     postgres.sql(statement)
 need('the row', lambda: postgres.rows(c, 'public.stock'))
 changes = c.read_all('both')
