@@ -1,6 +1,5 @@
 package braid.replication;
 
-import braid.wire.Since;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -13,6 +12,7 @@ import braid.raft.HardState;
 import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
+import braid.wire.Since;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
