@@ -101,6 +101,6 @@ for rate, seconds in steps:
     print(f'{rate // 1000} thousand offered; saved:', *(saved // 1000 for saved, _ in own), '; longest wait, s:', *(f'{wait / 1000:.1f}' for _, wait in own))
     first += seconds
 counters = report.get('server_counters', {})
-print('ok' if report.get('ok') else 'FAILED', report.get('cores'),
+print('ok' if report.get('ok') else 'FAILED', report.get('cores'), 'generator: gc', report.get('generators', {}).get('gc_ms'), 'ms;',
       *(f'{name} {counters[name + "_total"]["measured_rise"]}' for name in ['elections', 'slow_spells', 'wrong_doubts', 'jams', 'gateway_batches'] if counters))
 raise SystemExit(0 if report.get('ok') else 1)

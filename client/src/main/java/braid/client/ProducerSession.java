@@ -108,7 +108,6 @@ final class ProducerSession {
     private final Loop loop;
     private final Outcomes outcomes;
     private final LateProxies lateProxies;
-    private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
     private final Runnable wantsToSend;
     private final Runnable whenOpened;
@@ -144,6 +143,7 @@ final class ProducerSession {
 
     private long attempt;
     private boolean windowWasFull;
+    private boolean awaitsItsTurn;
     private boolean opening;
 
     /** Whether the shard may have forgotten the session, which must ask before it sends. */
@@ -172,12 +172,10 @@ final class ProducerSession {
             Way way,
             Outcomes outcomes,
             LateProxies lateProxies,
-            OversizeQueue overdrafts,
             Runnable wantsToSend,
             Runnable whenOpened,
             IntConsumer doubtsShards) {
         this.doubtsShards = doubtsShards;
-        this.overdrafts = overdrafts;
         this.range = range;
         this.shard = range.shard();
         this.began = range.since();
@@ -322,8 +320,14 @@ final class ProducerSession {
         return waiting.isEmpty() && inFlight.isEmpty();
     }
 
-    /** Hands over the batches that should go now. */
-    void send(BiConsumer<Link, Batch> out) {
+    /** Returns whether the last {@link #send} found no room on the way. */
+    boolean awaitsItsTurn() {
+        return awaitsItsTurn;
+    }
+
+    /** Hands over the batches that should go now. All sessions of one message get the same time. */
+    void send(long now, BiConsumer<Link, Batch> out) {
+        awaitsItsTurn = false;
         if (link != null && way.hasAbandoned(link) && !way.leadsTo(link) && !isGivenTime()) {
             rewind();
         }
@@ -342,7 +346,6 @@ final class ProducerSession {
             return;
         }
         moved = false;
-        long now = loop.nowMicros();
         if (way != home && now - leftHomeAt > ON_A_SPARE_MICROS && refusedSince == NOT_REFUSED && silentStalls == 0) {
             way = home;
         }
@@ -364,16 +367,14 @@ final class ProducerSession {
         int bytes = 0;
         for (InFlight each : inFlight) {
             if (!each.sent && !each.isSaved() && window.hasRoom(bytes)) {
-                if (!mayGo(each.changes.length(), bytes)) {
+                if (!mayGo(each.changes.length(), bytes, now)) {
                     return;
                 }
                 out.accept(through, sending(each, opened, now));
             }
             bytes += each.changes.length();
         }
-        while (window.hasRoom(bytes)
-                && isBatchDue(now)
-                && mayGo(waiting.element().batchBytes(), bytes)) {
+        while (window.hasRoom(bytes) && isBatchDue(now) && mayGo(nextBatchBytes(), bytes, now)) {
             InFlight next = nextBatch();
             inFlight.add(next);
             out.accept(through, sending(next, opened, now));
@@ -397,6 +398,7 @@ final class ProducerSession {
                 each.answer = ack;
                 if (from == link) {
                     lateProxies.onAnswered(from, each.sentAt);
+                    way.onAnswered(from, each.sentAt);
                 }
             }
         }
@@ -422,6 +424,7 @@ final class ProducerSession {
 
     void onResend(Link from) {
         if (from == link && !isIdle() && !paused) {
+            way.window.clear();
             startOver(pauseBeforeRetry(0));
         }
     }
@@ -586,12 +589,17 @@ final class ProducerSession {
     }
 
     /** Waiting for a turn with nothing on its way is no sign of a bad proxy. */
-    private boolean mayGo(int batchBytes, int bytesAhead) {
-        if (window.fits(batchBytes) || overdrafts.tryTake(this, batchBytes)) {
+    private boolean mayGo(int batchBytes, int bytesAhead, long now) {
+        if (way.window.tryTake(batchBytes, now, bytesAhead == 0)) {
             return true;
         }
-        waitingSince = bytesAhead == 0 ? loop.nowMicros() : waitingSince;
+        awaitsItsTurn = bytesAhead == 0;
+        waitingSince = awaitsItsTurn ? now : waitingSince;
         return false;
+    }
+
+    private int nextBatchBytes() {
+        return (int) Math.max(waiting.element().batchBytes(), Math.min(bytesWaiting, window.batchBytes()));
     }
 
     /** Says anew each time what has been acknowledged, by which a shard that has lost some of that can tell. */
@@ -633,7 +641,6 @@ final class ProducerSession {
     }
 
     private void onProgress() {
-        overdrafts.repay(this);
         savedAt = loop.nowMicros();
         waitingSince = savedAt;
         silentStalls = 0;
@@ -771,7 +778,6 @@ final class ProducerSession {
         attempt++;
         link = null;
         opening = false;
-        overdrafts.repay(this);
         for (InFlight each : inFlight) {
             if (!each.isSaved()) {
                 each.sent = false;

@@ -16,7 +16,7 @@ import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,6 @@ final class ProducerSessions implements EndedSessions.Successors {
     private final Nodes nodes;
     private final Outcomes outcomes;
     private final LateProxies lateProxies;
-    private final OversizeQueue overdrafts;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, Way> wayFromShard = new TreeMap<>();
     private final IntConsumer doubtsShards;
@@ -69,7 +68,6 @@ final class ProducerSessions implements EndedSessions.Successors {
         this.ended = new EndedSessions(this, this::sendSoon);
         this.earlier = new EarlierWrites(nodes, this::reportLoss, this::sendSoon);
         this.outcomes = outcomes;
-        this.overdrafts = new OversizeQueue(nodes.loop);
         this.lateProxies = new LateProxies(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
@@ -221,17 +219,20 @@ final class ProducerSessions implements EndedSessions.Successors {
         };
         forgetIdle();
         leaveLateProxy();
+        long now = nodes.loop.nowMicros();
+        boolean anyAwaitsItsTurn = false;
         for (int i = 0; i < busy.size(); i++) {
             ProducerSession session = busy.get(i);
             if (isHeldUp(session)) {
                 session.waitForEarlier();
             } else {
-                session.send(out);
+                session.send(now, out);
+                anyAwaitsItsTurn |= session.awaitsItsTurn();
             }
         }
         byProxy.forEach(ProducerSessions::send);
-        if (overdrafts.takeRefused()) {
-            Collections.rotate(busy, 1); // So that the next turn is another's.
+        if (anyAwaitsItsTurn) {
+            busy.sort(Comparator.comparing(session -> !session.awaitsItsTurn()));
             wantsToSend.run();
         }
         keepWatching();
@@ -373,7 +374,6 @@ final class ProducerSessions implements EndedSessions.Successors {
                     wayTo(range.shard()),
                     outcomes,
                     lateProxies,
-                    overdrafts,
                     wantsToSend,
                     range.since() == Stamps.NONE ? wantsToSend : this::sendSoon,
                     doubtsShards);

@@ -72,6 +72,9 @@ final class Route {
 
     /** Changes where {@link #tryReturn()} leads. */
     void prefer(List<String> addresses) {
+        if (!addresses.get(0).equals(firstChoice())) {
+            movedAt = nodes.loop.nowMicros() - DETOUR_MICROS; // The new first choice has not failed.
+        }
         preferred = addresses;
     }
 

@@ -26,6 +26,7 @@ final class Way {
     private static final long SPARE_KEPT_MICROS = 5_000_000;
     private static final long NEVER = Long.MIN_VALUE / 2;
 
+    final WayWindow window = new WayWindow();
     private final Nodes nodes;
     private final Route route;
 
@@ -33,6 +34,7 @@ final class Way {
     private final int rank;
 
     private @Nullable Way spare;
+    private @Nullable Link inUse;
     private @Nullable Link abandoned;
     private @Nullable BraidException lastLoss;
     private boolean mayBeLost;
@@ -73,7 +75,12 @@ final class Way {
             mayBeLost = false;
             route.avoidLostNode();
         }
-        return route.link();
+        Link link = route.link();
+        if (link != inUse) {
+            inUse = link;
+            window.clear();
+        }
+        return link;
     }
 
     @Nullable
@@ -84,6 +91,12 @@ final class Way {
     /** Keeps open a link that this way may have left. */
     void keep(Link link) {
         nodes.keep(link);
+    }
+
+    void onAnswered(Link from, long sentAt) {
+        if (from == inUse) {
+            window.onAnswered(sentAt, nodes.loop.nowMicros());
+        }
     }
 
     void onSaved() {

@@ -237,6 +237,23 @@ class WriterTest {
     }
 
     @Test
+    void aFloodIntoAShardThatFallsSilentHardlyDelaysTheOthers() {
+        world.await(writer.put("orders", keyIn(1), ""));
+        String key = keyIn(0);
+        for (int i = 0; i < 20_000; i++) {
+            var unused = writer.put("orders", key, "x".repeat(1000));
+        }
+        world.runUntil(() -> saved.size() > 5_000);
+        answer = (node, batch) -> batch.shard() == 0 ? null : save(batch);
+        for (int i = 0; i < 20; i++) {
+            world.runFor(100_000);
+            long start = world.nowMicros();
+            world.await(writer.put("orders", keyIn(1), "flows"));
+            assertThat(world.nowMicros() - start).isLessThan(4 * TICK_MICROS);
+        }
+    }
+
+    @Test
     void theLargestValuesAreSplitOverBatchesAndMessages() {
         for (int i = 0; i < 24; i++) {
             var unused = writer.put("orders", Bytes.utf8(keyIn(i % 4)), Bytes.of(new byte[Limits.VALUE_BYTES]));

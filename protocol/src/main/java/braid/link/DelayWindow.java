@@ -11,6 +11,8 @@ public final class DelayWindow {
      */
     private static final int MEMORY_ANSWERS = 1024;
 
+    private static final int FEW_ANSWERS = 16;
+
     private final int leastBytes;
     private final int mostBytes;
     private final int growthDivisor;
@@ -43,6 +45,11 @@ public final class DelayWindow {
         } else if (wasFull) {
             bytes = Math.min(mostBytes, bytes + answeredBytes / growthDivisor);
         }
+    }
+
+    /** Hears of a slow answer from a sender that has few of them. If the window is at its least, the way has probably become longer. */
+    public void suspectLongerWay(long roundTripMicros) {
+        quickest += bytes == leastBytes ? (roundTripMicros - quickest) / FEW_ANSWERS : 0;
     }
 
     public boolean isSlow(long roundTripMicros, long slackMicros) {

@@ -34,9 +34,9 @@ final class OverloadTest {
         assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches()).isEmpty();
     }
 
-    @ExpectedToFail
+    @Test
     void aLoadPastTheCeilingKeepsItsThroughputAndPasses() {
-        assertThat(run("trouble=surge").breaches()).as(SYMPTOM).isEmpty();
+        assertThat(run("trouble=surge").breaches()).isEmpty();
     }
 
     private static Outcome run(String... setting) {
