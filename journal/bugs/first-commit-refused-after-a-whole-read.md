@@ -8,6 +8,6 @@
 
 **Fix.** A first commit passes if the client was sent all from its start to there.
 
-**Cost.** One more request at a first commit. Still open: what was sent is known by client and not by group, so a new group at the end can be stopped if another with its client id reads the same partition from the beginning.
+**Cost.** One more request at a first commit. [Two groups with one client id](group-at-the-end-was-stopped-for-another.md) needed more.
 
 **Test.** `KafkaHeadStartTest.memberThatWasSentEveryRecordMayCommitThoughItsStartHasExpired`.

@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
@@ -68,11 +69,15 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     public record FindDelivered(int feed, int stream, long client) implements Request<Delivered> {}
 
     /** The client's fetches have reached one offset, and since the other each has begun where the last ended.
-     * Other nodes have heard of {@code witnessed}, which outlives the node that sent it. */
+     * Other nodes have heard of {@code witnessed}, which outlives the node that sent it.
+     * A client that may skip records by itself also has its {@code readers} listed. */
     @Tag(872)
-    public record Delivered(long from, long to, long witnessed) implements Message {
-        public static final Delivered NONE = new Delivered(0, 0, 0);
+    public record Delivered(long from, long to, long witnessed, @Since(9) List<Reading> readers) implements Message {
+        public static final Delivered NONE = new Delivered(0, 0, 0, List.of());
     }
+
+    /** The offsets that one connection was sent without a gap, and the last at which it fetched. */
+    public record Reading(long from, long asked, long to, boolean isConnected) {}
 
     /**
      * Asks one shard for the streams of a feed's first layout that have changed there after a stamp.

@@ -1,5 +1,9 @@
 package braid.topic.broker;
 
+import static java.util.Objects.requireNonNull;
+import braid.protocol.KafkaChecks.Reading;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.HeapShare;
@@ -35,6 +39,8 @@ public final class Deliveries {
 
     private static final long WITNESS_PATIENCE_MICROS = 100_000;
 
+    private static final int READERS_OF_A_CLIENT = 16;
+
     public record Reached(Recipient recipient, long offset) {}
 
     /** A client, and a partition of the feed with this identity. */
@@ -42,11 +48,18 @@ public final class Deliveries {
 
     private record Run(long from, long to, BooleanSupplier isConnected) {}
 
+    private record Reader(long from, long asked, long to, BooleanSupplier connection) {
+        Reading now() {
+            return new Reading(from, asked, to, connection.getAsBoolean());
+        }
+    }
+
     private final NodeContext context;
     private final long capacity;
     private final Map<Recipient, Run> runs = new LinkedHashMap<>();
 
-    private final Map<Recipient, Long> witnessed = new LinkedHashMap<>();
+    private final Map<Recipient, List<Reader>> readers = new LinkedHashMap<>();
+private final Map<Recipient, Long> witnessed = new LinkedHashMap<>();
     private LongFunction<List<Integer>> orderFor = client -> List.of();
 
     public Deliveries(NodeContext context) {
@@ -56,8 +69,24 @@ public final class Deliveries {
 
     /** Notes the answer to a fetch, and how to tell that its connection is still open. */
     public synchronized void add(Recipient recipient, long from, long to, BooleanSupplier isConnected) {
-        Delivered before = to(recipient);
-        putLast(runs, recipient, new Run(before.to() == from ? before.from() : from, to, isConnected));
+        Run before = runs.get(recipient);
+        boolean goesOn = before != null && before.to == from && before.isConnected.getAsBoolean();
+        putLast(runs, recipient, new Run(goesOn ? requireNonNull(before).from : from, to, isConnected), capacity);
+    }
+
+    /** Notes the same for each connection by itself, since several groups may share a client. Each passes one and the same supplier. */
+    public synchronized void addByReader(Recipient recipient, long from, long to, BooleanSupplier connection) {
+        List<Reader> known = new ArrayList<>(readers.getOrDefault(recipient, List.of()));
+        Reader before = known.stream()
+                .filter(each -> each.connection.equals(connection) && each.asked <= from && from <= each.to)
+                .findFirst()
+                .orElse(new Reader(from, from, to, connection));
+        known.remove(before);
+        known.add(new Reader(before.from, from, Math.max(before.to, to), connection));
+        if (known.size() > READERS_OF_A_CLIENT) {
+            known.remove(0);
+        }
+        putLast(readers, recipient, known, capacity / READERS_OF_A_CLIENT);
     }
 
     /** In a smaller cluster, no group can commit while any shard lacks its majority. */
@@ -88,14 +117,14 @@ public final class Deliveries {
     }
 
     private synchronized Done witness(List<Reached> offsets) {
-        offsets.forEach(each -> putLast(witnessed, each.recipient, each.offset));
+        offsets.forEach(each -> putLast(witnessed, each.recipient, each.offset, capacity));
         return new Done();
     }
 
-    private <T> void putLast(Map<Recipient, T> entries, Recipient recipient, T value) {
+    private static <T> void putLast(Map<Recipient, T> entries, Recipient recipient, T value, long most) {
         entries.remove(recipient);
         entries.put(recipient, value);
-        if (entries.size() > capacity) {
+        if (entries.size() > most) {
             entries.remove(entries.keySet().iterator().next());
         }
     }
@@ -115,9 +144,10 @@ public final class Deliveries {
     private synchronized Delivered to(Recipient recipient) {
         Run run = runs.get(recipient);
         long heard = witnessed.getOrDefault(recipient, 0L);
-        return run == null
-                ? new Delivered(0, 0, heard)
-                : new Delivered(run.isConnected.getAsBoolean() ? run.from : run.to, run.to, heard);
+        List<Reading> each = context.peers().links().hello().clusterVersion() < 9
+                ? List.of()
+                : readers.getOrDefault(recipient, List.of()).stream().map(Reader::now).toList();
+return run == null ? new Delivered(0, 0, heard, each) : new Delivered(run.isConnected.getAsBoolean() ? run.from : run.to, run.to, heard, each);
     }
 
     private CompletableFuture<Delivered> find(FindDelivered find, List<Integer> nodes) {
@@ -139,6 +169,7 @@ public final class Deliveries {
         return new Delivered(
                 Math.max(one.from(), other.from()),
                 Math.max(one.to(), other.to()),
-                Math.max(one.witnessed(), other.witnessed()));
+                Math.max(one.witnessed(), other.witnessed()),
+Stream.concat(one.readers().stream(), other.readers().stream()).toList());
     }
 }

@@ -330,6 +330,11 @@ public final class FrontendContext {
         shared.node.deliveries().add(new Recipient(client, feed.identity(), stream), from, to, isConnected);
     }
 
+    /** See {@link Deliveries#addByReader}. */
+    public void addReading(long client, Feed feed, int stream, long from, long to, BooleanSupplier connection) {
+        shared.node.deliveries().addByReader(new Recipient(client, feed.identity(), stream), from, to, connection);
+    }
+
     public record Delivery(Feed feed, int stream, long to) {}
 
     /** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */

@@ -107,6 +107,9 @@ public final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> 
 
     public long offeredAt;
 
+    /** Unless 0, its member was told that it has no partitions, and is to join again at this time. */
+    public long idleUntil;
+
     /** The name that the client gave for its software, if any. */
     public String software = "";
 

@@ -1,5 +1,7 @@
 package braid.kafka.fetch;
 
+import braid.kafka.group.SkipGuard;
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -78,7 +80,10 @@ public final class Claims {
     /** Outlives the connection, and holds nothing of it. */
     private final AtomicBoolean isOpen = new AtomicBoolean(true);
 
-    private boolean hasDelivered;
+    private final BooleanSupplier isConnected = isOpen::get;
+
+private boolean hasDelivered;
+private boolean maySkip;
 
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
@@ -250,9 +255,13 @@ public final class Claims {
     private void addDelivery(Call<?> call, Claim claim, long from, long to) {
         if (!hasDelivered) {
             hasDelivered = true;
+maySkip = SkipGuard.isNeededFor(call);
             call.connection().channel.closeFuture().addListener(closed -> isOpen.set(false));
         }
-        call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isOpen::get);
+        call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isConnected);
+if (maySkip) {
+call.context().addReading(call.client(), claim.feed, claim.stream, from, to, isConnected);
+}
     }
 
     /** A feed that has taken a dropped one's name shares no offset with it but 0, which is the beginning of either. */

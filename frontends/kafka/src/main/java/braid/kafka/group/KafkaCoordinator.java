@@ -29,7 +29,9 @@ public final class KafkaCoordinator {
         }
     }
 
-    private final FrontendContext context;
+    final IdleGenerations idleGenerations = new IdleGenerations();
+
+private final FrontendContext context;
     private final Caller own;
     private final CoordinatorLocator directory;
     private final Map<Key, StoredGroup> groups = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package braid.kafka.group;
 
+import org.apache.kafka.common.TopicPartition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.real.Address;
@@ -159,9 +160,26 @@ public final class MembershipRequests {
                                         .ifPresent(why ->
                                                 call.complain("cannot use group '" + request.groupId() + "': " + why));
                             }
-                            return answer;
-                        }),
-                Member::syncRefusal);
+ return answer.errorCode() == Errors.NONE.code() ? idleIfRefused(call, stored.group, answer) : answer;
+ }), Member::syncRefusal); }
+
+    /** The group's record keeps the member's partitions. Its generation ends with its connection, so that can remember the difference. */
+    private static SyncGroupResponseData idleIfRefused(
+            Call<SyncGroupRequestData> call, Group group, SyncGroupResponseData answer) {
+        long until = group.guarded(call.request().memberId())
+                .filter(member -> member.profile.isKafkaGo())
+                .map(member -> call.broker()
+                        .coordinator
+                        .idleGenerations
+                        .idleUntil(
+                                call,
+                                call.request().groupId(),
+                                group.partitionsOf(member).stream()
+                                        .map(each -> new TopicPartition(each.feed(), each.stream()))
+                                        .toList()))
+                .orElse(0L);
+        call.connection().idleUntil = until;
+        return until == 0 ? answer : answer.setAssignment(new byte[0]);
     }
 
     public static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {
@@ -177,9 +195,9 @@ public final class MembershipRequests {
                     if (error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS) {
                         stored.keepOwnStarts(call);
                     }
-                    return completedFuture(reply.apply(error));
-                },
-                reply);
+                    long idleUntil = call.connection().idleUntil;
+boolean hasIdled = error == Errors.NONE && idleUntil != 0 && call.loop().nowMicros() >= idleUntil;
+return completedFuture(reply.apply(hasIdled ? Errors.REBALANCE_IN_PROGRESS : error)); }, reply);
     }
 
     public static CompletableFuture<LeaveGroupResponseData> leave(Call<LeaveGroupRequestData> call) {

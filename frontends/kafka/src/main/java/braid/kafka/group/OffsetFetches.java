@@ -196,7 +196,8 @@ final class OffsetFetches {
                         .thenApply(start::setCommittedOffset),
                 why -> {
                     if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {
-                        return start.setErrorCode(KafkaErrors.ofReading(why).code());
+call.broker().coordinator.idleGenerations.onRefused(call, call.request().groupId(), new TopicPartition(topic, partition));
+return start.setErrorCode(KafkaErrors.ofReading(why).code());
                     }
                     requireNoSuchTopic(why);
                     return start;

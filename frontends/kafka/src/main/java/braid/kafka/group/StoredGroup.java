@@ -223,16 +223,10 @@ public final class StoredGroup {
         if (member == null) {
             return CompletableFuture.completedFuture(false);
         }
-        Optional<KafkaOffset> stored = offsetIn(Commits.partitionOf(next));
-        KafkaOffset last = stored.or(() -> member.uncommittedStarts.in(Commits.partitionOf(next)))
-                .orElse(next);
-        if (next.offset() - last.offset() <= 1) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return (stored.isPresent()
-                        ? CompletableFuture.completedFuture(false)
-                        : UncommittedStarts.wasSentAll(call, last, next))
-                .thenCompose(sentAll -> sentAll
+        return offsetIn(Commits.partitionOf(next))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> member.uncommittedStarts.lowestStand(call, next))
+                .thenCompose(last -> next.offset() - last.offset() <= 1
                         ? CompletableFuture.completedFuture(false)
                         : rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST));
     }

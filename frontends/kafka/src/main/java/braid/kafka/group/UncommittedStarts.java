@@ -1,5 +1,7 @@
 package braid.kafka.group;
 
+import braid.protocol.KafkaChecks.Delivered;
+import braid.protocol.KafkaChecks.Reading;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.connection.Call;
@@ -30,7 +32,10 @@ final class UncommittedStarts {
 
     private static final long LOOK_MICROS = 2_000_000;
 
-    private final Map<TopicPartition, KafkaOffset> starts = new HashMap<>();
+    /** With the readers of the member's client that had ended by then, and so are not its own. */
+    record Start(KafkaOffset offset, List<Reading> ended) {}
+
+    private final Map<TopicPartition, Start> starts = new HashMap<>();
     private long joinMillis;
     private long nextLookMicros;
     private int looks;
@@ -53,30 +58,60 @@ final class UncommittedStarts {
                     .topic(name.topic(), name.partition())
                     .thenCompose(feed -> find(call, feed, name.partition(), millis))
                     .thenAccept(found -> starts.merge(
-                            name, found, (known, other) -> known.offset() <= other.offset() ? known : other));
+                            name, found, (known, other) -> known.offset.offset() <= other.offset.offset() ? known : new Start(other.offset, known.ended)));
         }
     }
 
-    Optional<KafkaOffset> in(TopicPartition partition) {
-        return Optional.ofNullable(starts.get(partition));
-    }
+    
 
-    /** Finds out whether the client was sent all from a start to its first commit. The oldest record often expires before that commit. */
-    static CompletableFuture<Boolean> wasSentAll(Call<?> call, KafkaOffset start, KafkaOffset commit) {
+    /**
+     * Returns the lowest offset from which a member may have skipped to its first commit, or the commit if there is none. Nothing says
+     * which of its client's readers is the member's. But one that has skipped has left a connection behind where it stood, so each
+     * counts with its last fetch, unless it has been sent all up to the commit.
+     */
+    CompletableFuture<KafkaOffset> lowestStand(Call<?> call, KafkaOffset commit) {
+        Start known = starts.get(Commits.partitionOf(commit));
+        if (known == null || commit.offset() - known.offset.offset() <= 1) {
+            return completedFuture(commit);
+        }
+        KafkaOffset start = known.offset;
         return call.caller()
                 .topic(start.feed(), start.stream())
                 .thenCompose(feed -> call.delivered(feed, start.stream()))
-                .thenApply(sent -> sent.from() <= start.offset() && commit.offset() <= sent.to());
+                .thenApply(sent -> {
+                    List<Reading> readers = readersOf(sent).stream()
+                            .filter(each -> each.to() >= start.offset() && !known.ended.contains(each))
+                            .toList();
+                    if (readers.stream().noneMatch(each -> each.from() <= start.offset())) {
+                        return start;
+                    }
+                    long lowest = readers.stream()
+                            .filter(each -> !each.isConnected() || each.to() < commit.offset())
+                            .mapToLong(each -> Math.max(start.offset(), each.asked()))
+                            .reduce(commit.offset(), Math::min);
+                    return KafkaOffset.start(start.feed(), start.stream(), lowest, start.identity());
+                });
     }
 
-    private static CompletableFuture<KafkaOffset> find(Call<?> call, Feed feed, int partition, long joinMillis) {
+    /** Before the cluster has version 9, only the client's last run of fetches is known. */
+    private static List<Reading> readersOf(Delivered sent) {
+        return sent.readers().isEmpty()
+                ? List.of(new Reading(sent.from(), sent.from(), sent.to(), true))
+                : sent.readers();
+    }
+
+    private static CompletableFuture<Start> find(Call<?> call, Feed feed, int partition, long joinMillis) {
         return call.delivered(feed, partition)
                 .thenCompose(sent -> call.caller()
                         .offset(feed, partition, Goal.EARLIEST, 0)
-                        .thenCompose(first -> sent.from() < sent.to() && sent.from() <= offsetOf(first)
-                                ? completedFuture(sent.from())
-                                : endAt(call.caller(), feed, partition, joinMillis)))
-                .thenApply(offset -> KafkaOffset.start(feed.name(), partition, offset, feed.identity()));
+                        .thenCompose(first -> readersOf(sent).stream()
+ .filter(each -> each.isConnected() && each.from() < each.to() && each.from() <= offsetOf(first))
+ .map(Reading::from)
+ .min(Long::compare)
+ .map(CompletableFuture::completedFuture)
+ .orElseGet(() -> endAt(call.caller(), feed, partition, joinMillis)))
+.thenApply(offset -> new Start(KafkaOffset.start(feed.name(), partition, offset, feed.identity()),
+ sent.readers().stream().filter(each -> !each.isConnected()).toList())));
     }
 
     /** The end is asked for first, so that a record that comes meanwhile is not taken for an older one. */

@@ -1,8 +1,10 @@
 package braid.simulation.kafka.group;
 
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaClient;
 import java.time.Duration;
@@ -10,7 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** kafka-go sends a program's commit only within a generation, which it begins once it has been told its offsets. */
 final class ExpiredKafkaGoTest extends KafkaGroupStory {
-    @ExpectedToFail
+    @Test
     void aMemberWhoseOffsetHasExpiredGetsAsFarAsTheCommitThatItsProgramWaitsIn() {
         start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(10)), SMALL), 20, 2);
         connect();
@@ -21,11 +23,37 @@ final class ExpiredKafkaGoTest extends KafkaGroupStory {
         commit(TOPIC, "", 1, 1);
         pass(60);
 
-        join();
+        joinAnew();
+        assertRefused();
 
+        joinAnew();
+        assertThat(hasPartitions).as("so it needs no offsets").isFalse();
+        heartbeat();
+        commit(TOPIC, "", 2, 1);
+        pass(10);
+        assertThat(tryHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+        join();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertRefused();
+            joinAnew();
+        }
+        pass(60);
+        joinAnew();
+        assertThat(hasPartitions).as("for a commit that comes later").isFalse();
+    }
+
+    private void assertRefused() {
+        assertThat(hasPartitions).isTrue();
         assertThat(fetch(TOPIC).topics().get(0).partitions())
-                .extracting(answer -> Errors.forCode(answer.errorCode()))
-                .as(ExpectedToFail.SYMPTOM)
-                .containsOnly(Errors.NONE);
+                .anyMatch(answer -> answer.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
+
+    /** As kafka-go does after any error. */
+    private void joinAnew() {
+        call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
+        member = "";
+        pass(5);
+        join();
     }
 }

@@ -55,6 +55,7 @@ abstract class KafkaGroupStory extends Story {
     SimNode coordinator;
     String member = "";
     int generation = -1;
+boolean hasPartitions;
     String assignor = "all";
 
     final void connect() {
@@ -94,7 +95,9 @@ abstract class KafkaGroupStory extends Story {
                 .add(new SyncGroupRequestAssignment()
                         .setMemberId(member)
                         .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(both))));
-        assertThat(call(sync, 3, SyncGroupResponseData.class).errorCode()).isZero();
+        SyncGroupResponseData synced = call(sync, 3, SyncGroupResponseData.class);
+assertThat(synced.errorCode()).isZero();
+hasPartitions = synced.assignment().length > 0;
     }
 
     /** Its successor is the first to be given the added topic. */
@@ -158,8 +161,12 @@ abstract class KafkaGroupStory extends Story {
     }
 
     final void heartbeat() {
+        assertThat(tryHeartbeat()).isEqualTo(Errors.NONE);
+    }
+
+    final Errors tryHeartbeat() {
         var request =
                 new HeartbeatRequestData().setGroupId(group).setMemberId(member).setGenerationId(generation);
-        assertThat(call(request, 4, HeartbeatResponseData.class).errorCode()).isZero();
+        return Errors.forCode(call(request, 4, HeartbeatResponseData.class).errorCode());
     }
 }

@@ -1,5 +1,7 @@
 package braid.simulation.kafka.group;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -203,6 +205,43 @@ final class KafkaHeadStartTest extends Story {
         assertThat(commit(14)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
+    @Test
+    void memberAtTheEndIsNotStoppedByAnotherReaderOfItsClientThatBeganAtTheBeginning() {
+        joinATopicOfTen();
+        SimKafkaClient other = new SimKafkaClient(cluster, kafka.host);
+        fetch(kafka, 10);
+        fetch(other, 0);
+        passWithHeartbeats();
+        save(2, i -> "key");
+        fetch(other, 10);
+        fetch(kafka, 10);
+
+        assertThat(commit(11)).isEqualTo(Errors.NONE);
+        assertThat(earliest()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void anotherReaderOfItsClientDoesNotVouchForAMemberThatHasSkipped(int othersStart) {
+        SimKafkaClient other = beginBesideAnotherReader(0, othersStart);
+        passWithHeartbeats();
+        kafka.close();
+        save(2, i -> "key");
+        fetch(other, 10);
+        fetch(kafka, earliest());
+
+        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    /** Returns the other reader. Both have fetched once, the member last. */
+    private SimKafkaClient beginBesideAnotherReader(long offset, long othersOffset) {
+        joinATopicOfTen();
+        SimKafkaClient other = new SimKafkaClient(cluster, kafka.host);
+        fetch(other, othersOffset);
+        fetch(kafka, offset);
+        return other;
+    }
+
     /** A new group fetches once, and commits nothing until the first ten records have expired and two more have come. */
     private void beginWithoutACommit(long offset) {
         fetchAndLetItExpire(offset);
@@ -210,20 +249,28 @@ final class KafkaHeadStartTest extends Story {
     }
 
     private void fetchAndLetItExpire(long offset) {
+        joinATopicOfTen();
+        fetch(kafka, offset);
+        passWithHeartbeats();
+        save(2, i -> "key");
+    }
+
+    private void joinATopicOfTen() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
         kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         save(10, i -> "key");
         pass(1);
         join();
         assertThat(earliest()).isZero();
+    }
+
+    private void fetch(SimKafkaClient reader, long offset) {
         var asked = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
         var fetch = new FetchRequestData()
                 .setMinBytes(1)
                 .setMaxWaitMs(500)
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(asked))));
-        call(fetch, 10, FetchResponseData.class);
-        passWithHeartbeats();
-        save(2, i -> "key");
+        world.await(reader.call(SimNode.kafkaAddressOf(0), fetch, 10, FetchResponseData.class));
     }
 
     private void passWithHeartbeats() {
