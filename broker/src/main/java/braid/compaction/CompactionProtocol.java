@@ -188,9 +188,10 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      *
      * @param lastTimestamp no producer's timestamp among them is higher
      * @param forgotten the last delete that was given up, if any. Its stamp says when the values that it hid were last readable
+     * @param expiredThrough the stamp of the last record that is gone though none had replaced it, or 0
      */
     @Since(9)
     @Tag(2154)
     public record ValueLogFacts(
-            long lastTimestamp, @Nullable Position forgotten) implements Message {}
+            long lastTimestamp, @Nullable Position forgotten, long expiredThrough) implements Message {}
 }

@@ -1,5 +1,6 @@
 package braid.topic.broker;
 
+import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.PartitionSet;
@@ -82,11 +83,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     @Tag(227)
     public record ReadBacklog(int shard, int target, int recoveries) implements ToShard<Backlog> {}
 
-    /** Asks for the stamp of the first change up to {@code through} whose timestamp is late enough, or one beyond that. */
+    /** Asks for the stamp of the first change up to {@code through} whose timestamp is late enough, or one beyond that. A strict one is refused if such a change is known up to {@code after}. */
     @Tag(229)
     public record FindTimestamp(
-            int shard, PartitionSet partitions, long after, long through, long millis, long firstStamp)
-            implements ToShard<Stamped> {}
+            int shard, PartitionSet partitions, long after, long through, long millis, long firstStamp, @Since(9) boolean isStrict) implements ToShard<Stamped> {}
 
     /** Asks any replica how many changes it has had up to each of some stamps. */
     @Tag(361)

@@ -1,5 +1,7 @@
 package braid.topic.offset;
 
+import braid.catalog.Keeping;
+import braid.shard.subscription.TimesAhead;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -243,7 +245,8 @@ public final class Offsets {
                         request.position().stamp(),
                         first,
                         last)));
-            case PAST_FORGOTTEN -> pastForgotten(request.given());
+            case UNEXPIRED_SINCE -> startOfValuesOr(false, this::earliest).thenCompose(start -> requireNoneExpired(request.given(), start));
+case PAST_FORGOTTEN -> pastForgotten(request.given());
             case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
@@ -465,9 +468,7 @@ public final class Offsets {
                                                 set,
                                                 after,
                                                 Math.min(last.stamp(), range.until()),
-                                                millis,
-                                                firstStamp))
-                                        .thenApply(Stamped::stamp);
+                                                millis, firstStamp, isStrict && Keeping.hasAllFields(context.catalog()))).thenApply(Stamped::stamp);
                             }));
                 })
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
@@ -486,6 +487,25 @@ public final class Offsets {
                                 ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
                     }
                 });
+    }
+
+    /** Asks after the start was found, so that it hears of whatever lies before that. */
+    private CompletableFuture<Point> requireNoneExpired(long millis, Point start) {
+        ValueLog log = values;
+        return log == null || start.changes() == 0
+                ? completedFuture(start)
+                : trimmedThrough()
+                        .thenCompose(trimmed -> log.describe(trimmed, context.catalog()))
+                        .thenApply(facts -> {
+                            long last = facts.expiredThrough();
+                            if (last != Stamps.NONE && context.catalog().dates().millisOf(last) >= millis) {
+                                throw new BraidException(
+                                        ErrorCode.CURSOR_EXPIRED,
+                                        "Retention has removed records up to %s. Seek to the beginning, or to a later time."
+                                                .formatted(timeOf(last)));
+                            }
+                            return start;
+                        });
     }
 
     private CompletableFuture<Point> pastForgotten(long sinceMillis) {
@@ -512,8 +532,12 @@ public final class Offsets {
         if (shard.closedStamp() < request.through()) {
             throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has a newer leader.", 10);
         }
-        return shard.logs()
-                .firstStampReaching(
+        if (request.isStrict() && TimesAhead.reach(shard, request.partitions(), request.after(), request.millis())) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Retention has removed a record whose producer dated it at that time or later. Seek to the beginning, or to a later time.");
+        }
+        return shard.logs().firstStampReaching(
                         request.partitions(), request.after(), new SearchTime(request.millis(), request.firstStamp()))
                 .thenApply(stamp -> new Stamped(stamp.orElse(Long.MAX_VALUE)))
                 .exceptionallyCompose(StreamCounts::retryIfTrimmed);

@@ -58,7 +58,7 @@ record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
     CompletableFuture<ValueLogFacts> describe(long trimmedThrough, Catalog catalog) {
         if (trimmedThrough == Stamps.NONE || !Keeping.hasAllFields(catalog)) {
             return CompletableFuture.completedFuture(
-                    new ValueLogFacts(trimmedThrough == Stamps.NONE ? -1 : Long.MAX_VALUE, null));
+                    new ValueLogFacts(trimmedThrough == Stamps.NONE ? -1 : Long.MAX_VALUE, null, Stamps.NONE));
         }
         return leaders.call(new DescribeValueLog(shard, partition, trimmedThrough));
     }

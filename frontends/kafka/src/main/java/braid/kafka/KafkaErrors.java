@@ -56,7 +56,7 @@ public final class KafkaErrors {
     public static Errors ofFetching(BraidException why, Call<?> call) {
         if (why.code() == ErrorCode.CURSOR_EXPIRED
                 && call.isFromJava()
-                && call.head().clientId().endsWith("-restore-consumer")) {
+                && call.restoresAStore()) {
             return Errors.OFFSET_OUT_OF_RANGE;
         }
         Errors error = ofReading(why);

@@ -65,7 +65,7 @@ public final class FrontendContext {
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
-    private volatile boolean datesCommits;
+    private volatile boolean hasValueFacts;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -229,9 +229,14 @@ public final class FrontendContext {
         return keepingOf(table).keyFacts().allKeyedIn() != 0;
     }
 
+    /** Returns whether the cluster's version lets shards say what a compacted topic has given up. */
+    public boolean hasValueFacts() {
+        return hasValueFacts;
+    }
+
     /** Gives the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
     public CompletableFuture<Long> timeOfCommitIn(Feed feed) {
-        return datesCommits && feed.isPinned() && keepingOf(feed).latest()
+        return hasValueFacts && feed.isPinned() && keepingOf(feed).latest()
                 ? now()
                 : CompletableFuture.completedFuture(0L);
     }
@@ -382,7 +387,7 @@ public final class FrontendContext {
         kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
-            datesCommits = Keeping.hasAllFields(catalog);
+            hasValueFacts = Keeping.hasAllFields(catalog);
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();

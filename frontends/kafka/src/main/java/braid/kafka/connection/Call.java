@@ -144,6 +144,11 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
         return head.clientId().contains("|replication-");
     }
 
+    /** Whether this is the consumer with which Kafka Streams reads its changelogs. */
+    public boolean restoresAStore() {
+        return head.clientId().endsWith("-restore-consumer");
+    }
+
     public short version() {
         return head.version();
     }

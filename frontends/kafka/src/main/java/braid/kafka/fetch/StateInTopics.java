@@ -31,7 +31,7 @@ public final class StateInTopics {
      */
     static CompletableFuture<Void> requireNoneIn(Feed topic, Call<?> call) {
         String clientId = call.head().clientId();
-        boolean restores = clientId.endsWith("-restore-consumer")
+        boolean restores = call.restoresAStore()
                 || clientId.endsWith("-global-consumer")
                 || (topic.name().startsWith("mm2-offsets.")
                         && MIRROR_MAKERS.matcher(topic.name()).matches());

@@ -86,12 +86,24 @@ final class TimeSearch {
     /** Finds the first record at or after a time, and refuses to pass over removed ones. */
     static CompletableFuture<ListOffsetsPartitionResponse> find(Call<?> call, Feed feed, int stream, long millis) {
         return inHistory(call, feed, stream, Goal.TIMESTAMP, Goal.TIMESTAMP, millis)
-                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                                && call.context().isCompacted(feed)
-                        ? inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.TIMESTAMP, millis)
-                                .thenCompose(
-                                        later -> inValuesOr(later, call, feed, stream, Goal.TIMESTAMP, millis, error))
-                        : CompletableFuture.failedFuture(error));
+                .exceptionallyCompose(error -> {
+                    boolean isCompacted = call.context().isCompacted(feed);
+                    if (!Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) || !(isCompacted || call.restoresAStore())) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    return inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.TIMESTAMP, millis)
+                            .thenCompose(later -> isCompacted
+                                    ? inValuesOr(later, call, feed, stream, Goal.TIMESTAMP, millis, error)
+                                    : ifItMayBegin(later, call, feed, stream, error));
+                });
+    }
+
+    /** Kafka Streams searches only to spare itself old records, and any error ends it. So it is refused no more than at the beginning. */
+    private static CompletableFuture<ListOffsetsPartitionResponse> ifItMayBegin(
+            ListOffsetsPartitionResponse kept, Call<?> call, Feed feed, int stream, Throwable refusal) {
+        return StateInTopics.requireNoneIn(feed, call)
+                .thenCompose(none -> call.caller().offset(feed, stream, Goal.EARLIEST, 0))
+                .thenCompose(first -> first.passesOverChanges() ? CompletableFuture.failedFuture(refusal) : completedFuture(kept));
     }
 
     /** The first goal says whether records may have been trimmed, and the second whether some may have been deleted by a client. */
@@ -122,7 +134,8 @@ final class TimeSearch {
             Goal goal,
             long millis,
             @Nullable Throwable refusal) {
-        return call.caller().offset(feed, stream, Goal.EARLIEST, 0).thenCompose(start -> {
+        boolean isStrict = refusal != null && call.context().hasValueFacts() && !call.restoresAStore();
+return call.caller().offset(feed, stream, isStrict ? Goal.UNEXPIRED_SINCE : Goal.EARLIEST, isStrict ? millis : 0).thenCompose(start -> {
             if (start.stamp() != Stamps.NONE) {
                 return refusal == null ? completedFuture(ofHistory) : CompletableFuture.failedFuture(refusal);
             }

@@ -1,5 +1,6 @@
 package braid.simulation.kafka;
 
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.ExpectedToFail;
@@ -61,15 +62,41 @@ final class CompactedSeeksTest extends TopicStory {
         assertThat(world.nowMicros() - asked).isGreaterThanOrEqualTo(500_000);
     }
 
+    @Test
+    void aSearchByTimeIsToldOfACompactedRecordThatHasExpired() {
+        startCluster();
+        create("cleanup.policy=compact,delete", "retention.ms=40000");
+        long before = nowMillis();
+        write("a=1");
+        pass(60);
+        long between = nowMillis();
+        write("b=1");
+        pass(30);
+
+        assertThat(seek(before).errorCode()).isNotZero();
+        assertThat(seek(between).offset()).isEqualTo(1);
+    }
+
     @ExpectedToFail
+    void aSearchByTimeIsToldOfARemovedRecordWhoseTimestampWasDaysAhead() {
+        assertThat(searchForARemovedRecord(3 * 86_400_000).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
+    }
+
+    @Test
     void aSearchByTimeIsToldOfARemovedRecordWhoseTimestampWasAhead() {
+        assertThat(searchForARemovedRecord(600_000).errorCode()).isNotZero();
+    }
+
+    private ListOffsetsPartitionResponse searchForARemovedRecord(long leadMillis) {
         startCluster();
         create();
-        long due = nowMillis() + 600_000;
+        long due = nowMillis() + leadMillis;
         writeAt(due, "a=1");
+        assertThat(seek(due).offset()).isZero();
         pass(PAST_HISTORY);
         writeAt(due + 1, "b=1");
 
-        assertThat(seek(due).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
+        assertThat(seek(due + 1).offset()).isEqualTo(1);
+        return seek(due);
     }
 }
