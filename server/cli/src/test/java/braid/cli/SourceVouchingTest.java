@@ -40,6 +40,21 @@ final class SourceVouchingTest extends SourceFixture {
     }
 
     @Test
+    void aFeedThatIsOlderThanTheMarkOnItsProgressTableGetsOneStream() throws Exception {
+        braid.await(braid.admin().createTable("shop.progress", 8192));
+        braid.await(braid.admin().createTable(USERS, 64));
+        shell.run("feed", "create", "team", "--tables", USERS + ",shop.progress", "--streams", "4")
+                .succeeded();
+        shell.run("feed", "create", "wide", "--tables", USERS, "--streams", "4").succeeded();
+        sql("create table users (id int primary key)");
+
+        add().succeeded();
+
+        await("one stream", () -> braid.await(braid.describe("team")).streams() == 1);
+        assertThat(braid.await(braid.describe("wide")).streams()).isEqualTo(4);
+    }
+
+    @Test
     void aSnapshotWaitsForTheFirstCopyAlsoAcrossAPause() throws Exception {
         sql("create table users (id int primary key); insert into users select generate_series(1, 100)");
         add().succeeded();
@@ -100,6 +115,29 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(rowsAfter(read("shop.public.files", Start.snapshot()))).hasSize(1);
         awaitEqual("users");
         assertThat(changes(USERS)).noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @Test
+    void anErasureThatTakesNoLiveRowHoldsNoSnapshotUpAndCopiesNothing() throws Exception {
+        sql("""
+                create table users (id uuid primary key);
+                insert into users select md5(n::text)::uuid from generate_series(1, 3) n""");
+        add().succeeded();
+        catchUp("shop");
+        sql("delete from users where id = md5('1')::uuid");
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+
+        String deleted = "c4ca4238-a0b9-2382-0dcc-509a6f75849b";
+        for (String id : List.of(deleted, deleted.substring(1))) {
+            shell.run("erase", USERS, "{\"id\":\"" + id + "\"}", "--force").succeeded();
+        }
+
+        assertThat(read(USERS, Start.snapshot())).hasSize(2);
+        shell.run("source", "resume", "shop").succeeded();
+        catchUp("shop");
+        assertThat(changes(USERS)).hasSize(4);
     }
 
     @Test
