@@ -86,11 +86,12 @@ final class ValueLogService {
         return withValues(shard, request.partition(), request.through(), values -> {
             Listing listing = values.listing();
             Position expired = listing == null ? null : Listing.lastIn(listing.expired(), request.partition());
-return CompletableFuture.completedFuture(new ValueLogFacts(
+            return CompletableFuture.completedFuture(new ValueLogFacts(
                     filesThrough(values, request.through()).stream()
                             .mapToLong(file -> file.lastTimestampThrough(request.through()))
                             .reduce(-1, Math::max),
-                    listing == null ? null : Listing.lastIn(listing.forgotten(), request.partition()), expired == null ? Stamps.NONE : expired.stamp()));
+                    listing == null ? null : Listing.lastIn(listing.forgotten(), request.partition()),
+                    expired == null ? Stamps.NONE : expired.stamp()));
         });
     }
 

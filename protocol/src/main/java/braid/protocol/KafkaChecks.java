@@ -1,6 +1,5 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
@@ -8,6 +7,7 @@ import braid.model.Partitioner;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -72,7 +72,8 @@ public final class KafkaChecks implements Vocabulary.Protocol {
      * Other nodes have heard of {@code witnessed}, which outlives the node that sent it.
      * A client that may skip records by itself also has its {@code readers} listed. */
     @Tag(872)
-    public record Delivered(long from, long to, long witnessed, @Since(9) List<Reading> readers) implements Message {
+    public record Delivered(
+            long from, long to, long witnessed, @Since(9) List<Reading> readers) implements Message {
         public static final Delivered NONE = new Delivered(0, 0, 0, List.of());
     }
 

@@ -2,6 +2,7 @@ package braid.shard.subscription;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.history.History;
 import braid.host.Loop;
 import braid.model.ChangeFormat;
 import braid.model.Dates;
@@ -17,7 +18,6 @@ import braid.wire.Records;
 import braid.wire.Since;
 import java.util.Comparator;
 import java.util.List;
-import braid.history.History;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,8 @@ public record TimesAhead(List<Ahead> records) {
     /** Returns whether some partitions are known to have had a record up to a stamp whose timestamp is at or after a time. */
     public static boolean reach(Shard shard, PartitionSet partitions, long through, long millis) {
         return in(shard).stream()
-                .anyMatch(each -> each.timestamp >= millis && each.stamp <= through && partitions.contains(each.partition));
+                .anyMatch(each ->
+                        each.timestamp >= millis && each.stamp <= through && partitions.contains(each.partition));
     }
 
     /** Notes those that a trim is about to remove. It reads no file whose highest time is before the trim's. */
@@ -80,12 +81,14 @@ public record TimesAhead(List<Ahead> records) {
 
     /** Keeps each partition's highest. One worker at a time runs it. */
     private static void collect(Piece piece, PartitionSet partitions, long least, Map<Long, Ahead> found) {
-        
+
         ChangeFormat change = new ChangeFormat();
         for (Run run : Piece.runsOf(List.of(piece))) {
             for (ByteReader in = run.changes().reader(); partitions.contains(run.partition()) && in.hasRemaining(); ) {
                 change.read(in);
-                if (change.hasTimestamp() && change.timestamp() >= least && change.timestamp() - least < MOST_LEAD_MILLIS) {
+                if (change.hasTimestamp()
+                        && change.timestamp() >= least
+                        && change.timestamp() - least < MOST_LEAD_MILLIS) {
                     found.merge(
                             run.partition(),
                             new Ahead(run.partition(), run.stamp(), change.timestamp()),

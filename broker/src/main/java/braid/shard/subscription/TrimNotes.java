@@ -64,8 +64,9 @@ public final class TrimNotes {
     /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */
     public CompletableFuture<?> noteThrough(Shard shard, TableStamps through) {
         return forEachFeed(through, (feed, end) -> note(shard, feed, end, false))
- .thenCompose(noted -> TimesAhead.note(shard, through, context.catalog().dates(), context.loop()))
- .exceptionally(unreadable -> null);
+                .thenCompose(noted ->
+                        TimesAhead.note(shard, through, context.catalog().dates(), context.loop()))
+                .exceptionally(unreadable -> null);
     }
 
     /** The same, but it ends once the notes have their place in the log. Full disks save them when the trim has made room. */

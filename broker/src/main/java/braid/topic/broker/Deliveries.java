@@ -1,9 +1,6 @@
 package braid.topic.broker;
 
 import static java.util.Objects.requireNonNull;
-import braid.protocol.KafkaChecks.Reading;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.HeapShare;
@@ -12,14 +9,17 @@ import braid.link.LinkProtocol.Done;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.FindDelivered;
+import braid.protocol.KafkaChecks.Reading;
 import braid.topic.broker.TopicProtocol.ReadDelivered;
 import braid.topic.broker.TopicProtocol.WitnessDelivered;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * The offsets that this node's Kafka frontend has lately sent to each client. They vouch for a commit while the partition's shard is
@@ -59,7 +59,7 @@ public final class Deliveries {
     private final Map<Recipient, Run> runs = new LinkedHashMap<>();
 
     private final Map<Recipient, List<Reader>> readers = new LinkedHashMap<>();
-private final Map<Recipient, Long> witnessed = new LinkedHashMap<>();
+    private final Map<Recipient, Long> witnessed = new LinkedHashMap<>();
     private LongFunction<List<Integer>> orderFor = client -> List.of();
 
     public Deliveries(NodeContext context) {
@@ -146,8 +146,12 @@ private final Map<Recipient, Long> witnessed = new LinkedHashMap<>();
         long heard = witnessed.getOrDefault(recipient, 0L);
         List<Reading> each = context.peers().links().hello().clusterVersion() < 9
                 ? List.of()
-                : readers.getOrDefault(recipient, List.of()).stream().map(Reader::now).toList();
-return run == null ? new Delivered(0, 0, heard, each) : new Delivered(run.isConnected.getAsBoolean() ? run.from : run.to, run.to, heard, each);
+                : readers.getOrDefault(recipient, List.of()).stream()
+                        .map(Reader::now)
+                        .toList();
+        return run == null
+                ? new Delivered(0, 0, heard, each)
+                : new Delivered(run.isConnected.getAsBoolean() ? run.from : run.to, run.to, heard, each);
     }
 
     private CompletableFuture<Delivered> find(FindDelivered find, List<Integer> nodes) {
@@ -170,6 +174,6 @@ return run == null ? new Delivered(0, 0, heard, each) : new Delivered(run.isConn
                 Math.max(one.from(), other.from()),
                 Math.max(one.to(), other.to()),
                 Math.max(one.witnessed(), other.witnessed()),
-Stream.concat(one.readers().stream(), other.readers().stream()).toList());
+                Stream.concat(one.readers().stream(), other.readers().stream()).toList());
     }
 }

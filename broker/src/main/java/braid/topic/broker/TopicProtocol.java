@@ -1,6 +1,5 @@
 package braid.topic.broker;
 
-import braid.wire.Since;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.PartitionSet;
@@ -17,6 +16,7 @@ import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -86,7 +86,14 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks for the stamp of the first change up to {@code through} whose timestamp is late enough, or one beyond that. A strict one is refused if such a change is known up to {@code after}. */
     @Tag(229)
     public record FindTimestamp(
-            int shard, PartitionSet partitions, long after, long through, long millis, long firstStamp, @Since(9) boolean isStrict) implements ToShard<Stamped> {}
+            int shard,
+            PartitionSet partitions,
+            long after,
+            long through,
+            long millis,
+            long firstStamp,
+            @Since(9) boolean isStrict)
+            implements ToShard<Stamped> {}
 
     /** Asks any replica how many changes it has had up to each of some stamps. */
     @Tag(361)

@@ -1,7 +1,5 @@
 package braid.topic.offset;
 
-import braid.catalog.Keeping;
-import braid.shard.subscription.TimesAhead;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -9,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.DeletedRecords;
+import braid.catalog.Keeping;
 import braid.catalog.OffsetBases;
 import braid.catalog.RangeMove;
 import braid.catalog.RecoveredRanges;
@@ -45,6 +44,7 @@ import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.subscription.TimesAhead;
 import braid.shard.time.ShardDates;
 import braid.topic.broker.TopicProtocol.FindTimestamp;
 import java.time.Instant;
@@ -245,8 +245,9 @@ public final class Offsets {
                         request.position().stamp(),
                         first,
                         last)));
-            case UNEXPIRED_SINCE -> startOfValuesOr(false, this::earliest).thenCompose(start -> requireNoneExpired(request.given(), start));
-case PAST_FORGOTTEN -> pastForgotten(request.given());
+            case UNEXPIRED_SINCE ->
+                startOfValuesOr(false, this::earliest).thenCompose(start -> requireNoneExpired(request.given(), start));
+            case PAST_FORGOTTEN -> pastForgotten(request.given());
             case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
@@ -468,7 +469,10 @@ case PAST_FORGOTTEN -> pastForgotten(request.given());
                                                 set,
                                                 after,
                                                 Math.min(last.stamp(), range.until()),
-                                                millis, firstStamp, isStrict && Keeping.hasAllFields(context.catalog()))).thenApply(Stamped::stamp);
+                                                millis,
+                                                firstStamp,
+                                                isStrict && Keeping.hasAllFields(context.catalog())))
+                                        .thenApply(Stamped::stamp);
                             }));
                 })
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
@@ -537,7 +541,8 @@ case PAST_FORGOTTEN -> pastForgotten(request.given());
                     ErrorCode.CURSOR_EXPIRED,
                     "Retention has removed a record whose producer dated it at that time or later. Seek to the beginning, or to a later time.");
         }
-        return shard.logs().firstStampReaching(
+        return shard.logs()
+                .firstStampReaching(
                         request.partitions(), request.after(), new SearchTime(request.millis(), request.firstStamp()))
                 .thenApply(stamp -> new Stamped(stamp.orElse(Long.MAX_VALUE)))
                 .exceptionallyCompose(StreamCounts::retryIfTrimmed);

@@ -54,9 +54,7 @@ public final class KafkaErrors {
      * with which Kafka Streams restores a store never resets by itself: Streams empties the store, and begins anew.
      */
     public static Errors ofFetching(BraidException why, Call<?> call) {
-        if (why.code() == ErrorCode.CURSOR_EXPIRED
-                && call.isFromJava()
-                && call.restoresAStore()) {
+        if (why.code() == ErrorCode.CURSOR_EXPIRED && call.isFromJava() && call.restoresAStore()) {
             return Errors.OFFSET_OUT_OF_RANGE;
         }
         Errors error = ofReading(why);

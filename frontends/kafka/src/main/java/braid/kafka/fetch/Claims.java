@@ -1,7 +1,5 @@
 package braid.kafka.fetch;
 
-import braid.kafka.group.SkipGuard;
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -10,6 +8,7 @@ import braid.kafka.admin.RecordDeletion;
 import braid.kafka.connection.Call;
 import braid.kafka.connection.Lookups;
 import braid.kafka.group.OwnStarts;
+import braid.kafka.group.SkipGuard;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +82,8 @@ public final class Claims {
 
     private final BooleanSupplier isConnected = isOpen::get;
 
-private boolean hasDelivered;
-private boolean maySkip;
+    private boolean hasDelivered;
+    private boolean maySkip;
 
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
@@ -255,13 +255,13 @@ private boolean maySkip;
     private void addDelivery(Call<?> call, Claim claim, long from, long to) {
         if (!hasDelivered) {
             hasDelivered = true;
-maySkip = SkipGuard.isNeededFor(call);
+            maySkip = SkipGuard.isNeededFor(call);
             call.connection().channel.closeFuture().addListener(closed -> isOpen.set(false));
         }
         call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isConnected);
-if (maySkip) {
-call.context().addReading(call.client(), claim.feed, claim.stream, from, to, isConnected);
-}
+        if (maySkip) {
+            call.context().addReading(call.client(), claim.feed, claim.stream, from, to, isConnected);
+        }
     }
 
     /** A feed that has taken a dropped one's name shares no offset with it but 0, which is the beginning of either. */

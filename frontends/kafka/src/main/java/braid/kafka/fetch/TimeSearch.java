@@ -88,7 +88,8 @@ final class TimeSearch {
         return inHistory(call, feed, stream, Goal.TIMESTAMP, Goal.TIMESTAMP, millis)
                 .exceptionallyCompose(error -> {
                     boolean isCompacted = call.context().isCompacted(feed);
-                    if (!Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) || !(isCompacted || call.restoresAStore())) {
+                    if (!Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                            || !(isCompacted || call.restoresAStore())) {
                         return CompletableFuture.failedFuture(error);
                     }
                     return inHistory(call, feed, stream, Goal.KEPT_TIMESTAMP, Goal.TIMESTAMP, millis)
@@ -103,7 +104,8 @@ final class TimeSearch {
             ListOffsetsPartitionResponse kept, Call<?> call, Feed feed, int stream, Throwable refusal) {
         return StateInTopics.requireNoneIn(feed, call)
                 .thenCompose(none -> call.caller().offset(feed, stream, Goal.EARLIEST, 0))
-                .thenCompose(first -> first.passesOverChanges() ? CompletableFuture.failedFuture(refusal) : completedFuture(kept));
+                .thenCompose(first ->
+                        first.passesOverChanges() ? CompletableFuture.failedFuture(refusal) : completedFuture(kept));
     }
 
     /** The first goal says whether records may have been trimmed, and the second whether some may have been deleted by a client. */
@@ -135,14 +137,16 @@ final class TimeSearch {
             long millis,
             @Nullable Throwable refusal) {
         boolean isStrict = refusal != null && call.context().hasValueFacts() && !call.restoresAStore();
-return call.caller().offset(feed, stream, isStrict ? Goal.UNEXPIRED_SINCE : Goal.EARLIEST, isStrict ? millis : 0).thenCompose(start -> {
-            if (start.stamp() != Stamps.NONE) {
-                return refusal == null ? completedFuture(ofHistory) : CompletableFuture.failedFuture(refusal);
-            }
-            return new TimeSearch(start, call.context().deletedBelow(feed, stream), goal, millis)
-                    .inValues(call, feed, stream)
-                    .thenApply(kept -> kept.offset() < 0 ? ofHistory : kept);
-        });
+        return call.caller()
+                .offset(feed, stream, isStrict ? Goal.UNEXPIRED_SINCE : Goal.EARLIEST, isStrict ? millis : 0)
+                .thenCompose(start -> {
+                    if (start.stamp() != Stamps.NONE) {
+                        return refusal == null ? completedFuture(ofHistory) : CompletableFuture.failedFuture(refusal);
+                    }
+                    return new TimeSearch(start, call.context().deletedBelow(feed, stream), goal, millis)
+                            .inValues(call, feed, stream)
+                            .thenApply(kept -> kept.offset() < 0 ? ofHistory : kept);
+                });
     }
 
     /**

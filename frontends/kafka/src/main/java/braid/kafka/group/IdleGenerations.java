@@ -1,13 +1,11 @@
 package braid.kafka.group;
 
+import braid.kafka.connection.Call;
 import braid.model.Limits;
 import java.util.BitSet;
-import braid.kafka.connection.Call;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -28,7 +26,7 @@ final class IdleGenerations {
 
     private static final class Refusals {
         BitSet recent = new BitSet();
-BitSet idle = new BitSet();
+        BitSet idle = new BitSet();
         long idleSince = Long.MIN_VALUE;
     }
 
@@ -55,7 +53,11 @@ BitSet idle = new BitSet();
             refusals.idleSince = now;
         }
         long until = refusals.idleSince + IDLE_MICROS;
-        return now < until && partitions.stream().mapToInt(IdleGenerations::bitOf).anyMatch(refusals.idle::get) ? until : 0; }
+        return now < until
+                        && partitions.stream().mapToInt(IdleGenerations::bitOf).anyMatch(refusals.idle::get)
+                ? until
+                : 0;
+    }
 
     /** Partitions may share a bit, which costs a sound member some seconds. */
     private static int bitOf(TopicPartition partition) {

@@ -31,7 +31,7 @@ public final class KafkaCoordinator {
 
     final IdleGenerations idleGenerations = new IdleGenerations();
 
-private final FrontendContext context;
+    private final FrontendContext context;
     private final Caller own;
     private final CoordinatorLocator directory;
     private final Map<Key, StoredGroup> groups = new LinkedHashMap<>();

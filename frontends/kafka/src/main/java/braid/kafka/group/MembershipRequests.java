@@ -1,6 +1,5 @@
 package braid.kafka.group;
 
-import org.apache.kafka.common.TopicPartition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.real.Address;
@@ -22,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -160,8 +160,12 @@ public final class MembershipRequests {
                                         .ifPresent(why ->
                                                 call.complain("cannot use group '" + request.groupId() + "': " + why));
                             }
- return answer.errorCode() == Errors.NONE.code() ? idleIfRefused(call, stored.group, answer) : answer;
- }), Member::syncRefusal); }
+                            return answer.errorCode() == Errors.NONE.code()
+                                    ? idleIfRefused(call, stored.group, answer)
+                                    : answer;
+                        }),
+                Member::syncRefusal);
+    }
 
     /** The group's record keeps the member's partitions. Its generation ends with its connection, so that can remember the difference. */
     private static SyncGroupResponseData idleIfRefused(
@@ -196,8 +200,12 @@ public final class MembershipRequests {
                         stored.keepOwnStarts(call);
                     }
                     long idleUntil = call.connection().idleUntil;
-boolean hasIdled = error == Errors.NONE && idleUntil != 0 && call.loop().nowMicros() >= idleUntil;
-return completedFuture(reply.apply(hasIdled ? Errors.REBALANCE_IN_PROGRESS : error)); }, reply);
+                    boolean hasIdled = error == Errors.NONE
+                            && idleUntil != 0
+                            && call.loop().nowMicros() >= idleUntil;
+                    return completedFuture(reply.apply(hasIdled ? Errors.REBALANCE_IN_PROGRESS : error));
+                },
+                reply);
     }
 
     public static CompletableFuture<LeaveGroupResponseData> leave(Call<LeaveGroupRequestData> call) {

@@ -196,8 +196,11 @@ final class OffsetFetches {
                         .thenApply(start::setCommittedOffset),
                 why -> {
                     if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {
-call.broker().coordinator.idleGenerations.onRefused(call, call.request().groupId(), new TopicPartition(topic, partition));
-return start.setErrorCode(KafkaErrors.ofReading(why).code());
+                        call.broker()
+                                .coordinator
+                                .idleGenerations
+                                .onRefused(call, call.request().groupId(), new TopicPartition(topic, partition));
+                        return start.setErrorCode(KafkaErrors.ofReading(why).code());
                     }
                     requireNoSuchTopic(why);
                     return start;

@@ -1,20 +1,19 @@
 package braid.kafka.group;
 
-import braid.protocol.KafkaChecks.Delivered;
-import braid.protocol.KafkaChecks.Reading;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.connection.Call;
 import braid.kafka.connection.Caller;
 import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.KafkaChecks.Delivered;
+import braid.protocol.KafkaChecks.Reading;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
@@ -58,11 +57,13 @@ final class UncommittedStarts {
                     .topic(name.topic(), name.partition())
                     .thenCompose(feed -> find(call, feed, name.partition(), millis))
                     .thenAccept(found -> starts.merge(
-                            name, found, (known, other) -> known.offset.offset() <= other.offset.offset() ? known : new Start(other.offset, known.ended)));
+                            name,
+                            found,
+                            (known, other) -> known.offset.offset() <= other.offset.offset()
+                                    ? known
+                                    : new Start(other.offset, known.ended)));
         }
     }
-
-    
 
     /**
      * Returns the lowest offset from which a member may have skipped to its first commit, or the commit if there is none. Nothing says
@@ -105,13 +106,17 @@ final class UncommittedStarts {
                 .thenCompose(sent -> call.caller()
                         .offset(feed, partition, Goal.EARLIEST, 0)
                         .thenCompose(first -> readersOf(sent).stream()
- .filter(each -> each.isConnected() && each.from() < each.to() && each.from() <= offsetOf(first))
- .map(Reading::from)
- .min(Long::compare)
- .map(CompletableFuture::completedFuture)
- .orElseGet(() -> endAt(call.caller(), feed, partition, joinMillis)))
-.thenApply(offset -> new Start(KafkaOffset.start(feed.name(), partition, offset, feed.identity()),
- sent.readers().stream().filter(each -> !each.isConnected()).toList())));
+                                .filter(each ->
+                                        each.isConnected() && each.from() < each.to() && each.from() <= offsetOf(first))
+                                .map(Reading::from)
+                                .min(Long::compare)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> endAt(call.caller(), feed, partition, joinMillis)))
+                        .thenApply(offset -> new Start(
+                                KafkaOffset.start(feed.name(), partition, offset, feed.identity()),
+                                sent.readers().stream()
+                                        .filter(each -> !each.isConnected())
+                                        .toList())));
     }
 
     /** The end is asked for first, so that a record that comes meanwhile is not taken for an older one. */

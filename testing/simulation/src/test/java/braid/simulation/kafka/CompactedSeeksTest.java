@@ -1,10 +1,10 @@
 package braid.simulation.kafka;
 
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.ExpectedToFail;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -79,7 +79,9 @@ final class CompactedSeeksTest extends TopicStory {
 
     @ExpectedToFail
     void aSearchByTimeIsToldOfARemovedRecordWhoseTimestampWasDaysAhead() {
-        assertThat(searchForARemovedRecord(3 * 86_400_000).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
+        assertThat(searchForARemovedRecord(3 * 86_400_000).errorCode())
+                .as(ExpectedToFail.SYMPTOM)
+                .isNotZero();
     }
 
     @Test

@@ -14,7 +14,7 @@ final class RestoredStateTest extends TopicStory {
         trimATopicWith("cleanup.policy=delete", "retention.ms=4000");
 
         assertThat(readFromTheBeginning()).isEqualTo(all(1));
-assertThat(seek(0).offset()).as("a search for the oldest window").isEqualTo(1);
+        assertThat(seek(0).offset()).as("a search for the oldest window").isEqualTo(1);
     }
 
     @Test
@@ -22,7 +22,7 @@ assertThat(seek(0).offset()).as("a search for the oldest window").isEqualTo(1);
         trimATopicWith();
 
         assertThat(Errors.forCode(seek(EARLIEST_TIMESTAMP).errorCode())).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
-assertThat(Errors.forCode(seek(0).errorCode())).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(Errors.forCode(seek(0).errorCode())).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
     private void trimATopicWith(String... settings) {

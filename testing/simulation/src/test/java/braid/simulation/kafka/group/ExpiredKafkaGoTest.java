@@ -1,14 +1,14 @@
 package braid.simulation.kafka.group;
 
-import org.apache.kafka.common.message.LeaveGroupResponseData;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaClient;
 import java.time.Duration;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 
 /** kafka-go sends a program's commit only within a generation, which it begins once it has been told its offsets. */
 final class ExpiredKafkaGoTest extends KafkaGroupStory {

@@ -55,7 +55,7 @@ abstract class KafkaGroupStory extends Story {
     SimNode coordinator;
     String member = "";
     int generation = -1;
-boolean hasPartitions;
+    boolean hasPartitions;
     String assignor = "all";
 
     final void connect() {
@@ -96,8 +96,8 @@ boolean hasPartitions;
                         .setMemberId(member)
                         .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(both))));
         SyncGroupResponseData synced = call(sync, 3, SyncGroupResponseData.class);
-assertThat(synced.errorCode()).isZero();
-hasPartitions = synced.assignment().length > 0;
+        assertThat(synced.errorCode()).isZero();
+        hasPartitions = synced.assignment().length > 0;
     }
 
     /** Its successor is the first to be given the added topic. */
