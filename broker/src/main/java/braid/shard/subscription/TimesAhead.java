@@ -29,7 +29,9 @@ import java.util.stream.Stream;
  */
 @Since(9)
 public record TimesAhead(List<Ahead> records) {
+    @Since(9)
     private static final String KEY = "times-ahead";
+
     private static final int MOST = 256;
 
     /** No clock or time zone is further out. One timestamp in the wrong unit must not end a topic's searches for good. */
