@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -159,9 +160,30 @@ public final class MembershipRequests {
                                         .ifPresent(why ->
                                                 call.complain("cannot use group '" + request.groupId() + "': " + why));
                             }
-                            return answer;
+                            return answer.errorCode() == Errors.NONE.code()
+                                    ? idleIfRefused(call, stored.group, answer)
+                                    : answer;
                         }),
                 Member::syncRefusal);
+    }
+
+    /** The group's record keeps the member's partitions. Its generation ends with its connection, so that can remember the difference. */
+    private static SyncGroupResponseData idleIfRefused(
+            Call<SyncGroupRequestData> call, Group group, SyncGroupResponseData answer) {
+        long until = group.guarded(call.request().memberId())
+                .filter(member -> member.profile.isKafkaGo())
+                .map(member -> call.broker()
+                        .coordinator
+                        .idleGenerations
+                        .idleUntil(
+                                call,
+                                call.request().groupId(),
+                                group.partitionsOf(member).stream()
+                                        .map(each -> new TopicPartition(each.feed(), each.stream()))
+                                        .toList()))
+                .orElse(0L);
+        call.connection().idleUntil = until;
+        return until == 0 ? answer : answer.setAssignment(new byte[0]);
     }
 
     public static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {
@@ -177,7 +199,11 @@ public final class MembershipRequests {
                     if (error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS) {
                         stored.keepOwnStarts(call);
                     }
-                    return completedFuture(reply.apply(error));
+                    long idleUntil = call.connection().idleUntil;
+                    boolean hasIdled = error == Errors.NONE
+                            && idleUntil != 0
+                            && call.loop().nowMicros() >= idleUntil;
+                    return completedFuture(reply.apply(hasIdled ? Errors.REBALANCE_IN_PROGRESS : error));
                 },
                 reply);
     }
