@@ -29,6 +29,8 @@ public final class KafkaCoordinator {
         }
     }
 
+    final IdleGenerations idleGenerations = new IdleGenerations();
+
     private final FrontendContext context;
     private final Caller own;
     private final CoordinatorLocator directory;

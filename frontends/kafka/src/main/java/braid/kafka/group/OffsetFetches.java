@@ -196,6 +196,10 @@ final class OffsetFetches {
                         .thenApply(start::setCommittedOffset),
                 why -> {
                     if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {
+                        call.broker()
+                                .coordinator
+                                .idleGenerations
+                                .onRefused(call, call.request().groupId(), new TopicPartition(topic, partition));
                         return start.setErrorCode(KafkaErrors.ofReading(why).code());
                     }
                     requireNoSuchTopic(why);
