@@ -29,6 +29,7 @@ final class Upstream extends IncomingSubscription implements PageSource {
     /** Whether it has caught up, on a relay that serves a crowd. */
     private boolean worthOwnMerger;
 
+    private boolean hasHadChanges;
     private int reportedReaders;
     private List<String> shortcut = List.of();
 
@@ -46,13 +47,13 @@ final class Upstream extends IncomingSubscription implements PageSource {
         this.lineage = lineage;
         this.sink = sink;
         this.clients = clients;
-        this.worthOwnMerger = isWorthOwnMerger();
     }
 
     void onPage(Page page) {
         received(page.weight());
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
+        hasHadChanges |= page.changes() > 0;
         if (worthOwnMerger != isWorthOwnMerger()) {
             worthOwnMerger = !worthOwnMerger;
             if (context().mayMergeAsARelay(view.stream())) {
@@ -104,9 +105,10 @@ final class Upstream extends IncomingSubscription implements PageSource {
         return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
     }
 
-    /** A stream that has once caught up stays so, since a quiet one falls behind the clock. */
+    /** An idle stream keeps its one merger. One that has once caught up stays so, since a quiet one falls behind the clock. */
     private boolean isWorthOwnMerger() {
         return clients.isLarge()
+                && hasHadChanges
                 && (worthOwnMerger || context().stampMillis() - Stamps.toMillis(position.stamp()) < LIVE_MILLIS);
     }
 

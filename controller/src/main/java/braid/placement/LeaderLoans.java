@@ -2,6 +2,9 @@ package braid.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Set;
+import java.util.HashSet;
+import braid.catalog.Catalog;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Loan;
@@ -13,7 +16,7 @@ import braid.metadata.ControlProtocol.ReadFullness;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.peer.NodeContext;
-import braid.placement.LoanPolicy.Led;
+import braid.placement.LoanPolicy.Held;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.wire.NeededVersion;
@@ -38,13 +41,18 @@ public final class LeaderLoans {
     /** One look may meet a sudden load that the other nodes have yet to measure, or a time before the last handover. */
     private static final int LOOKS_TO_LEND = 2;
 
-    /** A borrower that is not full waits this long before each return, since load that has come once may come again. */
-    private static final int LOOKS_TO_RETURN = 10;
+    /** A borrower that is not full is slower to return one, since load that has come once may come again. */
+    private static final int LOOKS_TO_RETURN = 5;
+
+    /** A shard that has changed hands stays for so long. Its mergers may cost more than was thought, and it would go back and forth. */
+    private static final long REST_MICROS = 30_000_000;
 
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
     private final IntSupplier ownPercent;
+    private final Map<Integer, Long> restingUntil = new HashMap<>();
+    private List<Loan> known = List.of();
     private int looksWithAChoice;
     private boolean looking;
 
@@ -67,15 +75,16 @@ public final class LeaderLoans {
     /** A node with room and no loan sends nothing. */
     private void look() {
         int own = ownPercent.getAsInt();
-        boolean borrows = catalog.loans().stream().anyMatch(loan -> loan.borrower() == context.self());
+        noteHandovers();
+        boolean borrows = known.stream().anyMatch(loan -> loan.borrower() == context.self());
         if ((own < LoanPolicy.FULL_PERCENT && !borrows)
                 || AdoptedVersion.in(catalog) < NeededVersion.declaredOn(Loan.class)) {
             looksWithAChoice = 0;
         } else if (!looking) {
             looking = true;
-            List<Led> led = led();
+            List<Held> held = held();
             Map<Integer, Integer> percents = new HashMap<>(Map.of(context.self(), own));
-            var asked = Futures.all(led.stream()
+            var asked = Futures.all(held.stream().filter(Held::mayGo)
                     .flatMap(shard -> shard.replicas().stream())
                     .distinct()
                     .filter(node -> node != context.self() && !catalog.isAvoided(node))
@@ -86,25 +95,35 @@ public final class LeaderLoans {
             Futures.whenDone(
                     context.loop(),
                     asked,
-                    answered -> act(LoanPolicy.choose(context.self(), led, percents), percents),
+                    answered -> act(LoanPolicy.choose(context.self(), held, percents), percents),
                     context.loop()::fail);
         }
     }
 
-    /** Leaves out the shards that this node leads only until another is fit to. */
-    private List<Led> led() {
-        List<Led> led = new ArrayList<>();
+    private void noteHandovers() {
+        long now = context.loop().nowMicros();
+        restingUntil.values().removeIf(until -> until <= now);
+        Set<Loan> changed = new HashSet<>(known);
+        known = catalog.loans();
+        known.stream().filter(loan -> !changed.remove(loan)).forEach(loan -> restingUntil.put(loan.shard(), now + REST_MICROS));
+        changed.forEach(loan -> restingUntil.put(loan.shard(), now + REST_MICROS));
+    }
+
+    /** A shard that this node leads only until another is fit to is not this node's to pass on. */
+    private List<Held> held() {
+        List<Held> held = new ArrayList<>();
         for (Shard shard : shards.all()) {
             Holding holding = catalog.holding(shard.id());
-            if (shard.id() >= 0
-                    && shard.replica().isLeader()
-                    && holding != null
-                    && !holding.isMoving()
-                    && catalog.replicasOf(shard.id()).get(0) == context.self()) {
-                led.add(new Led(shard.id(), shard.sampler().weight(), holding.replicas()));
+            if (shard.id() != Catalog.SHARD && holding != null) {
+                boolean isLed = shard.replica().isLeader();
+                boolean mayGo = isLed
+                        && !holding.isMoving()
+                        && !restingUntil.containsKey(shard.id())
+                        && catalog.replicasOf(shard.id()).get(0) == context.self();
+                held.add(new Held(shard.id(), shard.sampler().weight(), holding.replicas(), isLed, mayGo));
             }
         }
-        return led;
+        return held;
     }
 
     private void act(Map<Integer, Integer> chosen, Map<Integer, Integer> percents) {

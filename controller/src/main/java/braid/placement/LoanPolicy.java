@@ -1,15 +1,11 @@
 package braid.placement;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Decides which shards a leader passes on for the sake of its load. It takes each to cost its share of all that the leader's machine does, which is
- * too much. So the taker ends up less full than the giver was, and no shard goes back and forth.
- */
+/** Decides which shards a leader passes on for the sake of its load. The taker should end up less full than the giver was. */
 final class LoanPolicy {
     /** A node lends once so many percent of its machine, or of its loop, are in use. */
     static final int FULL_PERCENT = 75;
@@ -18,15 +14,19 @@ final class LoanPolicy {
     private static final int CALM_PERCENT = 55;
 
     /** A smaller difference between two nodes may be chance. */
-    private static final int LEAST_GAP_PERCENT = 20;
+    private static final int LEAST_GAP_PERCENT = 15;
+
+    /** Holding a shard costs at least this part of what leading it adds. Measured, it is about half. */
+    private static final double PART_FOR_HOLDING = 0.3;
 
     /**
-     * A shard that this node leads.
+     * A shard of which this node has a replica.
      *
      * @param weight how much it is written, on any scale
      * @param replicas without any loan, the preferred leader first
+     * @param mayGo whether this node leads it, and has for a while
      */
-    record Led(int shard, long weight, List<Integer> replicas) {}
+    record Held(int shard, long weight, List<Integer> replicas, boolean isLed, boolean mayGo) {}
 
     private LoanPolicy() {}
 
@@ -35,16 +35,14 @@ final class LoanPolicy {
      *
      * @param percents how full this node is, and the others that could lead
      */
-    static Map<Integer, Integer> choose(int self, List<Led> led, Map<Integer, Integer> percents) {
+    static Map<Integer, Integer> choose(int self, List<Held> held, Map<Integer, Integer> percents) {
         int own = percents.getOrDefault(self, 0);
-        double all = Math.max(1, led.stream().mapToLong(Led::weight).sum());
+        double all = Math.max(1, held.stream().mapToDouble(shard -> shard.weight * (PART_FOR_HOLDING + (shard.isLed ? 1 : 0))).sum());
         double left = own;
         Map<Integer, Integer> takers = new HashMap<>(percents);
         takers.remove(self);
         Map<Integer, Integer> chosen = new HashMap<>();
-        List<Led> busiestFirst = new ArrayList<>(led);
-        busiestFirst.sort(Comparator.comparingLong(Led::weight).reversed());
-        for (Led shard : busiestFirst) {
+        for (Held shard : held.stream().filter(Held::mayGo).sorted(Comparator.comparingLong(Held::weight).reversed()).toList()) {
             double cost = own * shard.weight / all;
             int lender = shard.replicas.get(0);
             int freest = shard.replicas.stream()

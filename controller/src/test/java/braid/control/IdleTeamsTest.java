@@ -82,9 +82,7 @@ class IdleTeamsTest {
         cluster.write("busy", "key", 100);
         follow(tables);
         cluster.runFor(2_000);
-
-        // A few began where the shards still end, so nothing shows yet that they are ahead.
-        assertThat(sum("mergers")).isBetween(600L, 630L);
+        assertThat(sum("mergers")).isEqualTo(600);
     }
 
     @Test

@@ -2,7 +2,7 @@ package braid.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.placement.LoanPolicy.Led;
+import braid.placement.LoanPolicy.Held;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,13 +25,13 @@ class LoanPolicyTest {
 
     @Test
     void nothingIsLentToNodesThatAreNearlyAsFullOrSilent() {
-        assertThat(LoanPolicy.choose(0, shards(1, 1, 1, 1, 1, 1), Map.of(0, 100, 1, 85)))
+        assertThat(LoanPolicy.choose(0, shards(1, 1, 1, 1, 1, 1), Map.of(0, 100, 1, 88)))
                 .isEmpty();
     }
 
     @Test
     void aShardThatWouldFillAnyNodeStaysAndItsQuieterNeighboursGo() {
-        assertThat(LoanPolicy.choose(0, shards(90, 10, 0), Map.of(0, 100, 1, 30, 2, 30)))
+        assertThat(LoanPolicy.choose(0, shards(90, 10, 0), Map.of(0, 100, 1, 35, 2, 35)))
                 .containsOnlyKeys(1);
     }
 
@@ -43,9 +43,21 @@ class LoanPolicyTest {
                 .isEqualTo(Map.of(0, 0));
     }
 
-    private static List<Led> shards(long... weights) {
+    @Test
+    void aSlowMachineLendsItsLastShardButNotOneThatHasJustCome() {
+        List<Held> held = IntStream.range(0, 6)
+                .mapToObj(shard -> new Held(shard, 1, SET, shard == 0, shard == 0))
+                .toList();
+        Map<Integer, Integer> percents = Map.of(0, 100, 1, 55, 2, 60);
+
+        assertThat(LoanPolicy.choose(0, held, percents)).isEqualTo(Map.of(0, 1));
+        assertThat(LoanPolicy.choose(0, List.of(new Held(0, 1, SET, true, false), held.get(1)), Map.of(0, 100, 1, 0)))
+                .isEmpty();
+    }
+
+    private static List<Held> shards(long... weights) {
         return IntStream.range(0, weights.length)
-                .mapToObj(shard -> new Led(shard, weights[shard], SET))
+                .mapToObj(shard -> new Held(shard, weights[shard], SET, true, true))
                 .toList();
     }
 }
