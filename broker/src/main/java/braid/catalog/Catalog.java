@@ -361,6 +361,9 @@ public interface Catalog {
     /** Returns whether a node is so slow that any other should do its work. {@link #onChange} tells of changes. */
     boolean isAvoided(int node);
 
+    /** Returns "" for a node that has no zone, or is not known. */
+    String zoneOf(int node);
+
     default @Nullable Table table(int id) {
         Feed feed = feed(id);
         return feed != null && feed.isTable() ? feed.tables().get(0) : null;

@@ -263,6 +263,12 @@ public final class CatalogCopy implements Catalog {
         return slow.contains(node);
     }
 
+    @Override
+    public String zoneOf(int node) {
+        Member member = members.get(node);
+        return member == null ? "" : member.card().zone();
+    }
+
     /** Returns the same nodes, with those that are to be avoided moved to the end. */
     public List<Integer> slowLast(List<Integer> nodes) {
         return slow.isEmpty() || Collections.disjoint(slow, nodes)

@@ -219,6 +219,9 @@ public final class Peers {
     private void dial(int node, Peer peer) {
         String address = catalog.addressOf(node);
         int expected = node < CatalogCopy.FIRST_SEED ? node : LinkProtocol.ANY_NODE;
+        if (address != null && !peer.failed && isInALostZone(node)) {
+            links.expectSilenceAt(address);
+        }
         Link link = node == self ? links.dialSelf() : address != null ? links.dial(address, expected) : null;
         peer.link = link;
         if (link == null) {
@@ -236,6 +239,16 @@ public final class Peers {
             }
         });
         link.onDoubted(reason -> lose(node, peer, link));
+    }
+
+    /** Returns whether nodes of the same zone have been lost, and none answers. */
+    private boolean isInALostZone(int node) {
+        String zone = catalog.zoneOf(node);
+        Predicate<Integer> isThere = other -> catalog.zoneOf(other).equals(zone);
+        return !zone.isEmpty()
+                && !isThere.test(self)
+                && lost().stream().anyMatch(isThere)
+                && answering().stream().noneMatch(isThere);
     }
 
     /**

@@ -69,6 +69,7 @@ public final class Proxy {
     private final Map<Integer, SessionOpened> recentOpenings = new HashMap<>();
 
     private Consumer<Ack> ownAnswers = ack -> {};
+    private Consumer<List<Integer>> ownLosses = shards -> {};
     private long batchesForwarded;
     private boolean isRetryDue;
 
@@ -114,6 +115,11 @@ public final class Proxy {
     /** Says who hears the answers on {@linkplain Batch#isPermanent permanent} sessions. */
     public void onOwnAnswer(Consumer<Ack> listener) {
         ownAnswers = listener;
+    }
+
+    /** Says who hears of the shards whose batches on permanent sessions may have been lost on the way. */
+    public void onOwnLoss(Consumer<List<Integer>> listener) {
+        ownLosses = listener;
     }
 
     /** Passes a batch on with the next tick. A part of this node calls it for a permanent session. */
@@ -324,6 +330,7 @@ public final class Proxy {
         List<Integer> affected = shards.boxed().toList();
         if (!affected.isEmpty()) {
             detourStop.onLost(affected);
+            ownLosses.accept(affected);
             senders.tell(0, new Resend(affected, false));
         }
     }

@@ -144,9 +144,9 @@ final class Nodes {
         return spareLink(address).answers();
     }
 
-    /** Does the same, but leaves a node that has only just come back the time to catch up. */
-    boolean probeForReturn(String address) {
-        return probe(address) && loop.nowMicros() >= contact(address).settledAt;
+    /** Returns whether a node is lost, or has only just come back and needs time to catch up. */
+    boolean isUnsettled(String address) {
+        return isLost(address) || loop.nowMicros() < contact(address).settledAt;
     }
 
     boolean isDoubted(String address) {

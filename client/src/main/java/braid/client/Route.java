@@ -4,6 +4,7 @@ import braid.link.Link;
 import braid.model.BraidException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -136,7 +137,7 @@ final class Route {
     void moveOn() {
         List<String> ring = others();
         List<String> unshunned =
-                ring.stream().filter(next -> !nodes.isShunned(next)).toList();
+                ring.stream().filter(next -> !nodes.isShunned(next)).sorted(Comparator.comparing(nodes::isUnsettled)).toList();
         Stream<String> proven =
                 dialledAhead ? unshunned.stream().limit(DIALLED_AHEAD).filter(nodes::probe) : Stream.empty();
         String next = Stream.of(proven, unshunned.stream(), ring.stream())
@@ -156,7 +157,8 @@ final class Route {
         if (address.equals(first)
                 || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS
                 || nodes.hasJammedLately(first)
-                || !nodes.probeForReturn(first)) {
+                || !nodes.probe(first)
+                || nodes.isUnsettled(first)) {
             return false;
         }
         address = first;

@@ -323,7 +323,7 @@ public final class Link {
 
     void giveUp(String why) {
         if (dialled) {
-            links.onSilent(name);
+            links.expectSilenceAt(name);
         }
         close(unavailable(why));
     }

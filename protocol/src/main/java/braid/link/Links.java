@@ -89,6 +89,12 @@ public final class Links {
                 listener -> network.connect(address, listener));
     }
 
+    /** Has the next link to an address doubted quickly even in a {@link Spell}, if it is dialled soon. */
+    public void expectSilenceAt(String address) {
+        silentUntil.values().removeIf(until -> until < loop.nowMicros());
+        silentUntil.put(address, loop.nowMicros() + SILENCE_MICROS);
+    }
+
     /** Returns a link to this same process, on which messages pass without being encoded. */
     public Link dialSelf() {
         return start(
@@ -200,11 +206,6 @@ public final class Links {
     /** Tests every link now. If this process is the one that is cut off, it need not find that out link by link. */
     void checkAll() {
         open.forEach(Link::check);
-    }
-
-    void onSilent(String address) {
-        silentUntil.values().removeIf(until -> until < loop.nowMicros());
-        silentUntil.put(address, loop.nowMicros() + SILENCE_MICROS);
     }
 
     void onWrongDoubt() {

@@ -39,7 +39,7 @@ final class Prober implements Liveness {
     private final Links links;
     private final AnswerTimeout.Peak roundTrips = new AnswerTimeout.Peak();
 
-    /** Whether the last link to this address was given up, and this one has yet to be greeted. Doubting it sends no work elsewhere. */
+    /** Whether silence is expected at this address, and there has been no greeting. */
     private boolean wasSilent;
 
     /** The greeting is the first echo. */

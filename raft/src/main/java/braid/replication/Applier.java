@@ -13,9 +13,12 @@ final class Applier {
     /** A long backlog is applied over several turns of the loop, so that the node's other work goes on. */
     private static final long REPLICA_BYTES_IN_A_TURN = 2 << 20;
 
+    private static final int REPLICA_ENTRIES_IN_A_TURN = 32;
+
     private static final class Backlog implements Runnable {
         final HostedReplica replica;
         long bytes;
+        int entries;
 
         Backlog(HostedReplica replica) {
             this.replica = replica;
@@ -53,12 +56,13 @@ final class Applier {
         for (Backlog backlog : backlogs) {
             Entry next = backlog.replica.nextEntry();
             backlog.bytes += next.payload().length();
+            backlog.entries++;
             waveBytes += next.payload().length();
         }
         calculator.runAll(backlogs, (int) (waveBytes / bytesForAThread));
         backlogs.forEach(backlog -> backlog.replica.applyNext());
         backlogs.removeIf(backlog -> {
-            boolean done = !backlog.replica.hasUnapplied() || backlog.bytes >= REPLICA_BYTES_IN_A_TURN;
+            boolean done = !backlog.replica.hasUnapplied() || backlog.bytes >= REPLICA_BYTES_IN_A_TURN || backlog.entries >= REPLICA_ENTRIES_IN_A_TURN;
             if (done) {
                 backlog.replica.endApplying();
             }

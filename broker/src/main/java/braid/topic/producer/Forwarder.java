@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -94,9 +95,9 @@ final class Forwarder {
         return shards;
     }
 
-    /** Sends again whatever is under way, since it may have gone to a node that was lost. */
-    void resend() {
-        byShard.values().forEach(queue -> sendAfter(queue, MIN_PAUSE_MICROS));
+    /** Sends again what is under way to these shards, since it may have gone to a node that was lost. */
+    void resendTo(List<Integer> shards) {
+        shards.stream().map(byShard::get).filter(Objects::nonNull).forEach(queue -> sendAfter(queue, MIN_PAUSE_MICROS));
     }
 
     void close() {

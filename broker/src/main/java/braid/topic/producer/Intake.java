@@ -310,8 +310,8 @@ public final class Intake {
         advance();
     }
 
-    public void resend() {
-        forwarder.resend();
+    public void resendTo(List<Integer> shards) {
+        forwarder.resendTo(shards);
     }
 
     public void close() {
