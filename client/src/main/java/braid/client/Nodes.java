@@ -34,6 +34,8 @@ final class Nodes {
 
     private static final long SHUNNED_MICROS = 5_000_000;
 
+    private static final long PROBES_APART_MICROS = 500_000;
+
     /** Work goes back to a node no sooner than this after its return, and not all at once. */
     private static final long SETTLING_MICROS = 2_000_000;
 
@@ -51,6 +53,7 @@ final class Nodes {
         long shunnedUntil = Long.MIN_VALUE;
         long jammedUntil = Long.MIN_VALUE;
         long settledAt = Long.MIN_VALUE;
+        long probeAt = Long.MIN_VALUE;
         boolean lost;
         boolean foreign;
 
@@ -139,9 +142,10 @@ final class Nodes {
                 .forEach(contact -> contact.usedAt = loop.nowMicros());
     }
 
-    /** Returns whether a node answers. If not, dials it for the next time. */
+    /** Returns whether a node answers. If not, dials it for the next time, unless that has only just failed. */
     boolean probe(String address) {
-        return spareLink(address).answers();
+        Contact contact = contact(address);
+        return (contact.link != null || loop.nowMicros() >= contact.probeAt) && spareLink(address).answers();
     }
 
     /** Returns whether a node is lost, or has only just come back and needs time to catch up. */
@@ -386,6 +390,7 @@ final class Nodes {
         contact.lost = !isUnused(contact) || link.remote() == null || link.isDoubted();
         if (contact.lost) {
             contact.shunnedUntil = loop.nowMicros() + SHUNNED_MICROS;
+            contact.probeAt = loop.nowMicros() + PROBES_APART_MICROS;
         }
         if (closed == null) {
             lossListeners.forEach(listener -> listener.accept(link, reason));

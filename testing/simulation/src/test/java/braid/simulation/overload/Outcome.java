@@ -53,8 +53,8 @@ record Outcome(Trouble trouble, List<Second> calm, Second eve, List<Second> duri
                 "Calm p99 %d ms; longest wait %d ms in the trouble, %d at its end; throughput x%.2f; clients' bytes x%.2f, messages x%.2f;"
                         + " normal after %s s; %d wrong doubts, %d elections, %d dials, %d slow nodes",
                 calmP99Millis(),
-                longestWaitMillis(troubled().limit(during.size())),
-                longestWaitMillis(troubled().skip(during.size())),
+                longestInTroubleMillis(),
+                longestAtEndMillis(),
                 throughput(),
                 bytes(),
                 traffic(second -> second.clientMessages),
@@ -63,6 +63,14 @@ record Outcome(Trouble trouble, List<Second> calm, Second eve, List<Second> duri
                 total(second -> second.elections),
                 total(second -> second.nodeDials + second.clientDials),
                 troubled().mapToLong(second -> second.slowNodes).max().orElseThrow());
+    }
+
+    long longestInTroubleMillis() {
+        return longestWaitMillis(troubled().limit(during.size()));
+    }
+
+    long longestAtEndMillis() {
+        return longestWaitMillis(troubled().skip(during.size()));
     }
 
     private double throughput() {

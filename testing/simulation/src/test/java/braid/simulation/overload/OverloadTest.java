@@ -19,9 +19,18 @@ final class OverloadTest {
         });
     }
 
-    @ExpectedToFail
+    @Test
+    void aKilledProxyIsNotDialledAgainAndAgain() {
+        assertThat(run("trouble=kill", "for=7").breaches()).isEmpty();
+    }
+
+    @Test
     void aZonesLossAndReturnDoNotFeedThemselves() {
-        assertThat(run("trouble=cut").breaches()).as(SYMPTOM).isEmpty();
+        Outcome outcome = run("trouble=cut");
+
+        assertThat(outcome.breaches()).isEmpty();
+        assertThat(outcome.longestAtEndMillis()).isLessThan(outcome.longestInTroubleMillis());
+        assertThat(outcome.after()).allSatisfy(second -> assertThat(second.slowNodes).isZero());
     }
 
     @Test
