@@ -313,6 +313,10 @@ public final class Link {
         liveness.check();
     }
 
+    void warnOfStrain() {
+        liveness.warnOfStrain();
+    }
+
     /** Tells those who wait on this link to take another way. */
     public void doubt(String why) {
         BraidException reason = unavailable(why);

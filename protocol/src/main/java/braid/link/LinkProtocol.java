@@ -3,6 +3,7 @@ package braid.link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -216,6 +217,13 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     /** The answer, which has waited {@code heldMicros} for a message to travel with. */
     @Tag(9)
     public record EchoReply(long heldMicros) implements Signal {}
+
+    /** The accepting end has lost touch with some node, and expects a backlog that may make it late. */
+    @Since(Strained.SINCE)
+    @Tag(2450)
+    public record Strained() implements Signal {
+        static final int SINCE = 9;
+    }
 
     /** A refusal: of a request if it is a reply, otherwise of the whole link. */
     @Tag(3)

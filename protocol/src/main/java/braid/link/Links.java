@@ -208,6 +208,12 @@ public final class Links {
         open.forEach(Link::check);
     }
 
+    void onDoubt() {
+        if (spell.takeWarning()) {
+            open.forEach(Link::warnOfStrain);
+        }
+    }
+
     void onWrongDoubt() {
         wrongDoubts++;
     }

@@ -28,6 +28,9 @@ interface Liveness {
     /** Another link of this process has come into doubt, and the cause may be this end. */
     default void check() {}
 
+    /** This process has lost touch with some node. */
+    default void warnOfStrain() {}
+
     /** Asks for an echo, and returns how long that has been on its way while the other end went on hearing this one. */
     default long backlogMicros() {
         return 0;

@@ -5,6 +5,7 @@ import braid.link.LinkProtocol.EchoRequest;
 import braid.link.LinkProtocol.Hello;
 import braid.link.LinkProtocol.Ping;
 import braid.link.LinkProtocol.Signal;
+import braid.link.LinkProtocol.Strained;
 import braid.wire.Message;
 
 /**
@@ -59,6 +60,7 @@ final class Prober implements Liveness {
     private boolean workSinceAsked;
     private boolean doubted;
     private long answeredInSpell = -1;
+    private int warnedSweepsLeft;
     private long slowestEcho;
     private long quickestEcho = Long.MAX_VALUE;
     private int sweepsHeardInARow;
@@ -100,6 +102,8 @@ final class Prober implements Liveness {
         if (!(message instanceof Signal || message instanceof Hello)) {
             work |= 1;
             workSinceAsked = true;
+        } else if (message instanceof Strained) {
+            warnedSweepsLeft = Spell.WARNING_SWEEPS;
         } else if (asking && message instanceof Ping ping) {
             sendsLoad = ping.loaded();
             missed |= sweepsSinceAsked >= ECHO_SWEEPS;
@@ -136,6 +140,7 @@ final class Prober implements Liveness {
         sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
         sweepsHeardInARow = heard ? sweepsHeardInARow + 1 : 0;
         wasFull |= !link.isWritable();
+        warnedSweepsLeft = Math.max(0, warnedSweepsLeft - 1);
         sweepsSinceSignal++;
         sweepsSinceAsked++;
         sweepsSinceSent++;
@@ -256,6 +261,7 @@ final class Prober implements Liveness {
                 if (greeted) {
                     links.checkAll();
                 }
+                links.onDoubt();
                 link.doubt(why);
             }
         }
@@ -263,6 +269,7 @@ final class Prober implements Liveness {
 
     /** A node that has answered since the spell began was not hit by its fault, and is about to get the backlog. */
     private boolean mayDoubtEarly() {
-        return wasSilent || links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
+        boolean isFirstFault = links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
+        return wasSilent || (isFirstFault && warnedSweepsLeft == 0);
     }
 }

@@ -3,7 +3,9 @@ package braid.link;
 import braid.host.Loop;
 import braid.link.LinkProtocol.EchoReply;
 import braid.link.LinkProtocol.EchoRequest;
+import braid.link.LinkProtocol.Hello;
 import braid.link.LinkProtocol.Ping;
+import braid.link.LinkProtocol.Strained;
 import braid.wire.Message;
 
 /** The accepting end. It shows that it lives and what it hears, and itself only has to tidy up. */
@@ -63,6 +65,14 @@ final class Responder implements Liveness {
             link.giveUp("no answer");
         } else if (echoOwed || awaited || stopped || sweepsSinceSent >= PING_SWEEPS) {
             signal();
+        }
+    }
+
+    @Override
+    public void warnOfStrain() {
+        Hello remote = link.remote();
+        if (remote != null && remote.version() >= Strained.SINCE) {
+            link.signal(new Strained());
         }
     }
 

@@ -14,15 +14,23 @@ final class Spell {
     /** A spell lasts this long after its last trouble. */
     private static final int CALM_SWEEPS = 60;
 
+    /** While nodes are doubted, the process's own callers are warned this often. */
+    private static final int WARNINGS_APART_SWEEPS = 40;
+
+    /** A warning makes its hearer patient for this long. It outlasts the wait for the next. */
+    static final int WARNING_SWEEPS = WARNINGS_APART_SWEEPS + CALM_SWEEPS / 2;
+
     /** A new process has seen no calm yet. */
     private int sweepsLeft = CALM_SWEEPS;
 
     private int age = QUICK_SWEEPS;
+    private int sweepsUntilWarning;
     private long number;
     private long sweepsInSpells;
 
     void onSweep(long lateMicros) {
         age = Math.min(age + 1, QUICK_SWEEPS);
+        sweepsUntilWarning = Math.max(0, sweepsUntilWarning - 1);
         if (sweepsLeft > 0) {
             sweepsLeft--;
             sweepsInSpells++;
@@ -45,6 +53,13 @@ final class Spell {
     void holdStill() {
         onTrouble();
         age = QUICK_SWEEPS;
+    }
+
+    /** Returns whether to warn of a doubt now. Those who only use this node see no fault, but they will see its backlog. */
+    boolean takeWarning() {
+        boolean isDue = sweepsUntilWarning == 0;
+        sweepsUntilWarning = isDue ? WARNINGS_APART_SWEEPS : sweepsUntilWarning;
+        return isDue;
     }
 
     boolean isCalm() {
