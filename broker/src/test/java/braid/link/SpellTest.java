@@ -19,6 +19,7 @@ final class SpellTest {
     private final SimHost client = world.host("client");
     private final Links links = new Links(client.loop(), client.network(), new Dispatcher(), () -> Hello.of(7, 9, ""));
     private final List<SimHost> servers = new ArrayList<>();
+    private final List<Links> serversLinks = new ArrayList<>();
     private final List<Integer> doubted = new ArrayList<>();
 
     @BeforeEach
@@ -29,7 +30,8 @@ final class SpellTest {
             servers.add(server);
             Dispatcher far = new Dispatcher();
             far.on(Credit.class, (back, credit) -> {});
-            new Links(server.loop(), server.network(), far, () -> Hello.of(7, node, "")).listen("server" + node + ":1");
+            serversLinks.add(new Links(server.loop(), server.network(), far, () -> Hello.of(7, node, "")));
+            serversLinks.get(node).listen("server" + node + ":1");
             Link link = dial(node);
             client.loop().every(20_000, () -> link.send(new Credit(0, 0)));
         }
@@ -106,9 +108,31 @@ final class SpellTest {
         assertThat(links.wrongDoubts()).isZero();
     }
 
+    @Test
+    void aWrongDoubtInASpellIsNotRepeatedOnAnotherLink() {
+        servers.get(0).pause();
+        world.runFor(1_500_000);
+        stall(1, 780_000);
+        stall(2, 780_000);
+        assertThat(doubted).containsExactly(0, 1);
+    }
+
+    @Test
+    void aNodeThatHasLostAnotherIsGivenTimeForItsBacklog() {
+        world.network().cut("server1", "server0");
+        serversLinks.get(1).dial("server0:1");
+        world.runFor(333_000);
+        stall(1);
+        assertThat(doubted).isEmpty();
+    }
+
     private void stall(int node) {
+        stall(node, 450_000);
+    }
+
+    private void stall(int node, long micros) {
         servers.get(node).pause();
-        world.runFor(600_000);
+        world.runFor(micros);
         servers.get(node).resume();
         world.runFor(200_000);
     }

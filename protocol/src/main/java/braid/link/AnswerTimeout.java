@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * How long a process waits for an answer before it doubts the other side. Every such timer is derived here, from the
- * delays that have been seen, so a slow network or a busy machine lengthens them by itself. In a {@link Spell}, the
- * longest wait takes their place.
+ * delays that have been seen, so a slow network or a busy machine lengthens them by itself. A {@link Spell}
+ * lengthens them further.
  *
  * <p>Waits are counted in sweeps rather than by the clock, so a process that was itself paused blames nobody.
  */

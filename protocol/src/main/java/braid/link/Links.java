@@ -216,6 +216,7 @@ public final class Links {
 
     void onWrongDoubt() {
         wrongDoubts++;
+        spell.onWrongDoubt();
     }
 
     private void sweep() {

@@ -11,7 +11,7 @@ import braid.wire.Message;
 /**
  * The dialling end, which must notice trouble fast, to go elsewhere. It asks for echoes, and doubts the link while one is
  * overdue. A doubted link stays open, so a wrong doubt ends with the echo, whose delay then makes the next wait longer.
- * In a {@link Spell}, only the links that its first fault has hit are doubted before the longest wait is over.
+ * In a {@link Spell}, only the links that its first fault has hit are doubted quickly.
  *
  * <p>An echo may queue behind megabytes in either direction. So only time counts in which nothing arrived here, or in
  * which, by its own pings, nothing arrived at the other end. If it is stuck in such a queue, the link has {@linkplain Jams jammed}.
@@ -256,7 +256,7 @@ final class Prober implements Liveness {
             link.giveUp(why);
         } else if (sweepsOverdue >= patience && !doubted) {
             links.spell.onTrouble();
-            if (mayDoubtEarly() || sweepsOverdue == AnswerTimeout.MOST_SWEEPS) {
+            if (mayDoubtEarly() || sweepsOverdue >= links.spell.patienceSweeps()) {
                 doubted = true;
                 if (greeted) {
                     links.checkAll();

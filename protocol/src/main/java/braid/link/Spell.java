@@ -14,6 +14,9 @@ final class Spell {
     /** A spell lasts this long after its last trouble. */
     private static final int CALM_SWEEPS = 60;
 
+    /** What a further fault takes to be noticed. A partial cut can need three such waits in a row. */
+    private static final int PATIENCE_SWEEPS = 12;
+
     /** While nodes are doubted, the process's own callers are warned this often. */
     private static final int WARNINGS_APART_SWEEPS = 40;
 
@@ -25,6 +28,7 @@ final class Spell {
 
     private int age = QUICK_SWEEPS;
     private int sweepsUntilWarning;
+    private boolean wasWrong;
     private long number;
     private long sweepsInSpells;
 
@@ -34,6 +38,7 @@ final class Spell {
         if (sweepsLeft > 0) {
             sweepsLeft--;
             sweepsInSpells++;
+            wasWrong &= sweepsLeft > 0;
         }
         if (lateMicros > 2 * AnswerTimeout.SWEEP_MICROS) {
             holdStill();
@@ -47,6 +52,15 @@ final class Spell {
             number++;
         }
         sweepsLeft = CALM_SWEEPS;
+    }
+
+    void onWrongDoubt() {
+        wasWrong = !isCalm();
+    }
+
+    /** Returns the least wait for a node that the spell's first fault has not hit. */
+    int patienceSweeps() {
+        return wasWrong ? AnswerTimeout.MOST_SWEEPS : PATIENCE_SWEEPS;
     }
 
     /** Does without the quick reaction, since queues are to be expected, as after a stall or a surge. */
