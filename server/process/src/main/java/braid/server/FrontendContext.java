@@ -65,7 +65,7 @@ public final class FrontendContext {
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
-    private volatile boolean datesCommits;
+    private volatile boolean hasValueFacts;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -229,9 +229,14 @@ public final class FrontendContext {
         return keepingOf(table).keyFacts().allKeyedIn() != 0;
     }
 
+    /** Returns whether the cluster's version lets shards say what a compacted topic has given up. */
+    public boolean hasValueFacts() {
+        return hasValueFacts;
+    }
+
     /** Gives the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
     public CompletableFuture<Long> timeOfCommitIn(Feed feed) {
-        return datesCommits && feed.isPinned() && keepingOf(feed).latest()
+        return hasValueFacts && feed.isPinned() && keepingOf(feed).latest()
                 ? now()
                 : CompletableFuture.completedFuture(0L);
     }
@@ -330,6 +335,11 @@ public final class FrontendContext {
         shared.node.deliveries().add(new Recipient(client, feed.identity(), stream), from, to, isConnected);
     }
 
+    /** See {@link Deliveries#addByReader}. */
+    public void addReading(long client, Feed feed, int stream, long from, long to, BooleanSupplier connection) {
+        shared.node.deliveries().addByReader(new Recipient(client, feed.identity(), stream), from, to, connection);
+    }
+
     public record Delivery(Feed feed, int stream, long to) {}
 
     /** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */
@@ -377,7 +387,7 @@ public final class FrontendContext {
         kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
-            datesCommits = Keeping.hasAllFields(catalog);
+            hasValueFacts = Keeping.hasAllFields(catalog);
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();

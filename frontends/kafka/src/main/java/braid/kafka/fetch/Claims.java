@@ -8,6 +8,7 @@ import braid.kafka.admin.RecordDeletion;
 import braid.kafka.connection.Call;
 import braid.kafka.connection.Lookups;
 import braid.kafka.group.OwnStarts;
+import braid.kafka.group.SkipGuard;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +80,10 @@ public final class Claims {
     /** Outlives the connection, and holds nothing of it. */
     private final AtomicBoolean isOpen = new AtomicBoolean(true);
 
+    private final BooleanSupplier isConnected = isOpen::get;
+
     private boolean hasDelivered;
+    private boolean maySkip;
 
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
@@ -250,9 +255,13 @@ public final class Claims {
     private void addDelivery(Call<?> call, Claim claim, long from, long to) {
         if (!hasDelivered) {
             hasDelivered = true;
+            maySkip = SkipGuard.isNeededFor(call);
             call.connection().channel.closeFuture().addListener(closed -> isOpen.set(false));
         }
-        call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isOpen::get);
+        call.context().addDelivery(call.client(), claim.feed, claim.stream, from, to, isConnected);
+        if (maySkip) {
+            call.context().addReading(call.client(), claim.feed, claim.stream, from, to, isConnected);
+        }
     }
 
     /** A feed that has taken a dropped one's name shares no offset with it but 0, which is the beginning of either. */
