@@ -119,8 +119,10 @@ final class SpellTest {
 
     @Test
     void aNodeThatHasLostAnotherIsGivenTimeForItsBacklog() {
+        Link onward = serversLinks.get(1).dial("server0:1");
+        servers.get(1).loop().every(20_000, () -> onward.send(new Credit(0, 0)));
+        world.runFor(Duration.ofSeconds(20));
         world.network().cut("server1", "server0");
-        serversLinks.get(1).dial("server0:1");
         world.runFor(333_000);
         stall(1);
         assertThat(doubted).isEmpty();
