@@ -1,9 +1,7 @@
 package braid.simulation.overload;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.simulation.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** No trouble may make more of itself on 36 nodes that pay for their work. {@link Outcome} has the limits. */
@@ -43,9 +41,9 @@ final class OverloadTest {
         assertThat(run("trouble=slow", "for=8", "slow=9", "by=6").breaches()).isEmpty();
     }
 
-    @ExpectedToFail
+    @Test
     void aLoadPastTheCeilingKeepsItsThroughputAndPasses() {
-        assertThat(run("trouble=surge").breaches()).as(SYMPTOM).isEmpty();
+        assertThat(run("trouble=surge").breaches()).isEmpty();
     }
 
     private static Outcome run(String... setting) {
