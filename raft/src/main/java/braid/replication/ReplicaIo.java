@@ -12,6 +12,7 @@ import braid.raft.HardState;
 import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
+import braid.wire.Since;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /** Carries one replica's effects to the node's peers and journal. */
 final class ReplicaIo implements Environment {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaIo.class);
+
+    @Since(9)
+    private static final int VOUCHING_VERSION = 9;
 
     /** What only the replica's host can do. */
     interface Owner {
@@ -103,6 +107,11 @@ final class ReplicaIo implements Environment {
     @Override
     public boolean isWritable(int other) {
         return node.contacts().isWritable(other);
+    }
+
+    @Override
+    public boolean mayVouch() {
+        return node.contacts().version() >= VOUCHING_VERSION;
     }
 
     @Override
