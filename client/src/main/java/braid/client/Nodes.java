@@ -145,7 +145,8 @@ final class Nodes {
     /** Returns whether a node answers. If not, dials it for the next time, unless that has only just failed. */
     boolean probe(String address) {
         Contact contact = contact(address);
-        return (contact.link != null || loop.nowMicros() >= contact.probeAt) && spareLink(address).answers();
+        return (contact.link != null || loop.nowMicros() >= contact.probeAt)
+                && spareLink(address).answers();
     }
 
     /** Returns whether a node is lost, or has only just come back and needs time to catch up. */

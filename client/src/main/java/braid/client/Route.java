@@ -139,8 +139,10 @@ final class Route {
 
     void moveOn() {
         List<String> ring = others();
-        List<String> unshunned =
-                ring.stream().filter(next -> !nodes.isShunned(next)).sorted(Comparator.comparing(nodes::isUnsettled)).toList();
+        List<String> unshunned = ring.stream()
+                .filter(next -> !nodes.isShunned(next))
+                .sorted(Comparator.comparing(nodes::isUnsettled))
+                .toList();
         Stream<String> proven =
                 dialledAhead ? unshunned.stream().limit(DIALLED_AHEAD).filter(nodes::probe) : Stream.empty();
         String next = Stream.of(proven, unshunned.stream(), ring.stream())

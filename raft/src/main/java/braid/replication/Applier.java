@@ -62,7 +62,9 @@ final class Applier {
         calculator.runAll(backlogs, (int) (waveBytes / bytesForAThread));
         backlogs.forEach(backlog -> backlog.replica.applyNext());
         backlogs.removeIf(backlog -> {
-            boolean done = !backlog.replica.hasUnapplied() || backlog.bytes >= REPLICA_BYTES_IN_A_TURN || backlog.entries >= REPLICA_ENTRIES_IN_A_TURN;
+            boolean done = !backlog.replica.hasUnapplied()
+                    || backlog.bytes >= REPLICA_BYTES_IN_A_TURN
+                    || backlog.entries >= REPLICA_ENTRIES_IN_A_TURN;
             if (done) {
                 backlog.replica.endApplying();
             }

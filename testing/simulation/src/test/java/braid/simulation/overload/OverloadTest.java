@@ -28,7 +28,8 @@ final class OverloadTest {
 
         assertThat(outcome.breaches()).isEmpty();
         assertThat(outcome.longestAtEndMillis()).isLessThan(outcome.longestInTroubleMillis());
-        assertThat(outcome.after()).allSatisfy(second -> assertThat(second.slowNodes).isZero());
+        assertThat(outcome.after())
+                .allSatisfy(second -> assertThat(second.slowNodes).isZero());
     }
 
     @Test
