@@ -11,7 +11,6 @@ import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
-import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
@@ -46,9 +45,6 @@ import java.util.stream.Stream;
 public final class Proxy {
     private static final long KEEP_OPENINGS_MICROS = 2_000_000;
 
-    /** Most of the last tick's batches have arrived by then, and clocks that differ a little still give one stamp. */
-    private static final int TO_LEADERS_AT_PERCENT = 5;
-
     private static final long TRY_FULL_LINKS_MICROS = 2_000;
 
     private final NodeContext context;
@@ -56,7 +52,6 @@ public final class Proxy {
     private final Shards shards;
     private final ShardNews news;
     private final Gather forwarding;
-    private final Pacer timetable;
     private final Senders senders;
     private final DetourStop detourStop;
     private final ForwardQueue toLeaders;
@@ -78,7 +73,6 @@ public final class Proxy {
         this.shards = shards;
         this.news = new ShardNews(context.loop(), context.catalog());
         this.forwarding = context.newGather(this::forward);
-        this.timetable = new Pacer(context.loop(), context.beat()::micros, this::forwardToLeaders);
         this.senders = new Senders(context);
         this.detourStop = new DetourStop(context.loop());
         Leaders leaders = context.leaders();
@@ -222,29 +216,13 @@ public final class Proxy {
         forwarding.heard(sender);
     }
 
-    /**
-     * Behind other proxies, batches straggle in all through a tick, and each message to a leader costs a sync and a
-     * round of pages. So there they go once a tick, at the same point on every node.
-     */
     private void forward() {
         for (int level = toProxies.size() - 1; level >= 0; level--) {
             toProxies.get(level).flush(); // From the top, since each hands what it cannot send to the next.
         }
-        if (!router.isDeep()) {
-            forwardToLeaders();
-        } else if (!toLeaders.isEmpty() || !aroundCuts.isEmpty()) {
-            timetable.setTick(context.tickMicros(), context.tickMicros() * TO_LEADERS_AT_PERCENT / 100);
-            timetable.request();
-        }
-        if (!toProxies.stream().allMatch(ForwardQueue::isEmpty)) {
-            forwardAgainSoon();
-        }
-    }
-
-    private void forwardToLeaders() {
         aroundCuts.flush();
         toLeaders.flush();
-        if (!toLeaders.isEmpty() || !aroundCuts.isEmpty()) {
+        if (!toLeaders.isEmpty() || !aroundCuts.isEmpty() || !toProxies.stream().allMatch(ForwardQueue::isEmpty)) {
             forwardAgainSoon();
         }
     }

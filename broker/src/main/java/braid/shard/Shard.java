@@ -345,9 +345,17 @@ public final class Shard implements StateMachine {
             return;
         }
         if (replica.isLeader()) {
+            shards.leading.onAskedToClose(this);
             var unused = close(stampToClose);
         } else if (replica.leader() != Replica.NO_LEADER && replica.leader() != context.self()) {
             context.peers().send(replica.leader(), new Raise(id(), stampToClose));
+        }
+    }
+
+    /** Closes a stamp that a merger is likely to ask for, unless the next entry has changes anyway. */
+    public void closeAhead(long stamp) {
+        if (proposer.gatheredBytes() == 0 && replica.isLeader() && stamp > replica.lastStamp() && !isSparingEntries()) {
+            var unused = close(stamp);
         }
     }
 

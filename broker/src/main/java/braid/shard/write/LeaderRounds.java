@@ -6,6 +6,7 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Written;
@@ -29,6 +30,9 @@ public final class LeaderRounds {
     /** So many rounds may be encoded at once, which lets one busy shard use as many cores. */
     private static final int MOST_ROUNDS = 8;
 
+    /** A shard that a merger has asked to close takes part in every round for so long. */
+    private static final long CLOSE_AHEAD_MICROS = 10_000_000;
+
     private record Round(Map<Proposer, PendingEntry> drafts, CompletableFuture<?> encoded) {}
 
     final WriteGate gate;
@@ -44,6 +48,11 @@ public final class LeaderRounds {
     /** The rounds that are being encoded, oldest first. */
     private final ArrayDeque<Round> encoding = new ArrayDeque<>();
 
+    /** When each shard was last asked to close. */
+    private final Map<Shard, Long> asked = new LinkedHashMap<>();
+
+    private long lastStamp = Stamps.NONE;
+    private boolean isStartingRound;
     private boolean flushAfterEncoding;
 
     public LeaderRounds(NodeContext context) {
@@ -80,7 +89,7 @@ public final class LeaderRounds {
     /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
     void flushSoon(Proposer proposer) {
         due.add(proposer);
-        if (!gather.isPending()) {
+        if (!gather.isPending() && !isStartingRound) {
             gather.flushSoon();
         }
     }
@@ -93,6 +102,10 @@ public final class LeaderRounds {
         long tick = context.tickMicros();
         Dates dates = context.catalog().dates();
         return Math.max(dates.lastBoundary() + 1, dates.presentStampAt((clock.micros() / tick + 1) * tick / 1000));
+    }
+
+    public void onAskedToClose(Shard shard) {
+        asked.put(shard, context.loop().nowMicros());
     }
 
     public void answer(Link proxy, Ack ack) {
@@ -112,12 +125,13 @@ public final class LeaderRounds {
             flushAfterEncoding = true;
             return;
         }
+        long stamp = due.stream().anyMatch(proposer -> proposer.gatheredBytes() > 0) ? startRound() : tickStamp();
         List<Proposer> proposers = List.copyOf(due);
         due.clear();
         Map<Proposer, PendingEntry> drafts = new LinkedHashMap<>();
         List<CompletableFuture<PendingEntry>> jobs = new ArrayList<>();
         for (Proposer proposer : proposers) {
-            PendingEntry draft = proposer.draft();
+            PendingEntry draft = proposer.draft(stamp);
             if (draft == null) {
                 continue;
             }
@@ -131,6 +145,21 @@ public final class LeaderRounds {
         Round round = new Round(drafts, Futures.all(jobs));
         encoding.add(round);
         Futures.whenDone(context.loop(), round.encoded, all -> propose(), context.loop()::fail);
+    }
+
+    /**
+     * Returns one stamp for all entries of a round with changes, also if it is not the tick's first. Shards that have none, and that share
+     * a stream with others, join it. Their merger would otherwise ask them once the round is committed, and wait for a second commit.
+     */
+    private long startRound() {
+        long ofTick = tickStamp();
+        lastStamp = Stamps.toMillis(ofTick) == Stamps.toMillis(lastStamp) ? Math.max(ofTick, lastStamp + 1) : ofTick;
+        long since = context.loop().nowMicros() - CLOSE_AHEAD_MICROS;
+        asked.values().removeIf(at -> at < since);
+        isStartingRound = true;
+        asked.keySet().forEach(shard -> shard.closeAhead(lastStamp));
+        isStartingRound = false;
+        return lastStamp;
     }
 
     /** Only a shard that fills whole entries gains by it. Otherwise it is better to wait, and make fewer entries. */

@@ -158,7 +158,7 @@ public final class Proposer {
 
     /** Takes what has been gathered for the next entry, if anything. The caller encodes it and then proposes it. */
     @Nullable
-    PendingEntry draft() {
+    PendingEntry draft(long stamp) {
         if (!replica.isLeader()) {
             abandonGathered();
         }
@@ -196,7 +196,7 @@ public final class Proposer {
                 writes,
                 bytes,
                 pendingTerm,
-                leading.tickStamp(),
+                stamp,
                 leading.admission(shard),
                 leading.formats.next(shard.watches().cuts.all(), bytes, writes.size()),
                 leading.context.host().calculator(),
