@@ -1,7 +1,10 @@
 package braid.peer;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import braid.link.LinkProtocol.Load;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
@@ -24,8 +27,8 @@ final class BatchInterval {
     /** No commit, however slow, asks for more. */
     private static final long LONGEST_FOR_COMMITS_MICROS = 20_000;
 
-    /** Of so many busy nodes, one may need more than the tick. */
-    private static final int NODES_FOR_A_SLOW_ONE = 8;
+    /** Of so many busy nodes with one role, one may need more than the tick. */
+    private static final int NODES_FOR_A_SLOW_ONE = 5;
 
     /** A node that needs more ticks than this gets too many messages, however few it sends. */
     private static final int MOST_TICKS_IN_A_PACE = 4;
@@ -103,20 +106,25 @@ final class BatchInterval {
         return Math.min(LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
     }
 
-    /** Returns the tick for some nodes and branches: the longest that any needs, but for the neediest few nodes. */
+    /**
+     * Returns the tick for some nodes and branches: the longest that any needs, but for the neediest few nodes of each role. If the roles
+     * were counted together, all proxies could be among those few.
+     */
     static long common(List<Load> loads) {
-        long least = loads.stream()
-                .mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE))
-                .max()
-                .orElse(0);
-        long[] needs = loads.stream()
+        LongStream leasts = loads.stream()
+                .mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE));
+        LongStream ofRoles = loads.stream()
                 .filter(load -> !isOfBranch(load) && load.tickMicros() > 0)
-                .mapToLong(Load::tickMicros)
-                .sorted()
-                .toArray();
-        return needs.length == 0
-                ? least
-                : Math.max(least, needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE]);
+                .collect(groupingBy(load -> load.leaders() > 0 ? 0 : load.proxyMicros() > 0 ? 1 : 2))
+                .values()
+                .stream()
+                .mapToLong(BatchInterval::neededByMost);
+        return LongStream.concat(leasts, ofRoles).max().orElse(0);
+    }
+
+    private static long neededByMost(List<Load> nodes) {
+        long[] needs = nodes.stream().mapToLong(Load::tickMicros).sorted().toArray();
+        return needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE];
     }
 
     /** A branch's head has left out its slow nodes already. */

@@ -82,7 +82,7 @@ public record NodeContext(
 
     /** Returns the timing of a stage that works in rounds, at this node's own pace. */
     public Gather newGather(Runnable flush) {
-        return new Gather(loop(), rounds::tickMicros, rounds::paceMicros, flush);
+        return new Gather(loop(), rounds::tickMicros, () -> rounds.isFull() ? rounds.paceMicros() : 0, flush);
     }
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */

@@ -63,8 +63,12 @@ public final class RoundMeter {
 
     /** Returns how far apart this node's own rounds are. It is longer than the tick only while the node is full. */
     public long paceMicros() {
-        long tick = tickMicros();
-        return BatchInterval.isLonger(need.paceMicros(), tick) ? need.paceMicros() : tick;
+        return isFull() ? need.paceMicros() : tickMicros();
+    }
+
+    /** Returns whether this node has too much to do to keep to the tick. */
+    public boolean isFull() {
+        return BatchInterval.isLonger(need.paceMicros(), tickMicros());
     }
 
     /** Returns how many proxies each level of the routing tree uses. */

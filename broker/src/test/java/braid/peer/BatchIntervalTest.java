@@ -109,20 +109,22 @@ class BatchIntervalTest {
     }
 
     @Test
-    void theNeediestEighthOfTheNodesDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
+    void theNeediestFifthOfTheLeadersDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
         assertThat(common(2, 1, 12_000)).isEqualTo(12_000);
-        assertThat(common(42, 6, 12_000)).isEqualTo(4_000);
-        assertThat(common(41, 7, 12_000)).isEqualTo(12_000);
-        assertThat(common(47, 1, 40_000)).isEqualTo(10_000);
+        assertThat(common(13, 3, 12_000)).isEqualTo(4_000);
+        assertThat(common(12, 4, 12_000)).isEqualTo(12_000);
+        assertThat(common(15, 1, 40_000)).isEqualTo(10_000);
     }
 
     @Test
-    void idleNodesHaveNoSayAndABranchIsNeverLeftOut() {
+    void idleNodesHaveNoSayAndNeitherARoleNorABranchIsLeftOut() {
         List<Load> loads = new ArrayList<>(Collections.nCopies(45, Load.NONE));
         assertThat(BatchInterval.common(loads)).isZero();
         loads.add(new Load(6_000, 0, 1, 0));
         assertThat(BatchInterval.common(loads)).isEqualTo(6_000);
         loads.addAll(Collections.nCopies(45, new Load(4_000, 0, 0, 0)));
+        loads.add(new Load(7_000, 100, 0, 0));
+        assertThat(BatchInterval.common(loads)).isEqualTo(7_000);
         loads.add(new Load(9_000, 0, 24, 0));
         assertThat(BatchInterval.common(loads)).isEqualTo(9_000);
     }
@@ -164,7 +166,7 @@ class BatchIntervalTest {
     }
 
     private static long common(int usual, int slow, long slowNeed) {
-        List<Load> loads = new ArrayList<>(Collections.nCopies(usual, new Load(4_000, 0, 0, 0)));
+        List<Load> loads = new ArrayList<>(Collections.nCopies(usual, new Load(4_000, 0, 1, 0)));
         loads.addAll(Collections.nCopies(slow, new Load(slowNeed, 0, 1, 0)));
         return BatchInterval.common(loads);
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Stragglers get further batches, as far as a budget allows. Each batch costs all later stages a round. At a long tick that costs more than
  * waiting does, so a round then waits for nearly as many sources as the fullest of the last ones had. See journal/withheld-cores.md.
  *
- * <p>A node that is full has a <em>pace</em> that is longer than the tick. It then lets only some rounds go, and the others and all stragglers
+ * <p>A node that is full has a <em>pace</em> of a tick or more. It then lets only so many rounds go, and the others and all stragglers
  * wait for the next of those. See journal/own-pace.md.
  */
 public final class Gather {
@@ -126,16 +126,16 @@ public final class Gather {
     }
 
     private void beginRound(long now, long tick) {
+        roundsSinceLull = now - roundBegan >= 2 * tick ? 0 : roundsSinceLull + 1;
         if (awaitsTurn()) {
             cancelTimer(); // What has waited for its turn goes with this round.
         }
         long pace = paceMicros.getAsLong();
-        isPaced = pace > tick;
+        isPaced = pace >= tick && roundsSinceLull > 1;
         isRoundSkipped = isPaced && now + tick / 2 < nextTurn;
         if (!isRoundSkipped) {
             nextTurn = isPaced ? Math.max(nextTurn, now - tick / 2) + pace : now;
         }
-        roundsSinceLull = now - roundBegan >= 2 * tick ? 0 : roundsSinceLull + 1;
         if (roundsSinceLull <= 1) {
             Arrays.fill(counts, roundsSinceLull == 0 ? 0 : heard.size());
         } else {

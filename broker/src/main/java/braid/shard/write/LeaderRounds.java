@@ -33,6 +33,9 @@ public final class LeaderRounds {
     /** A shard that a merger has asked to close takes part in every round for so long. */
     private static final long CLOSE_AHEAD_MICROS = 10_000_000;
 
+    /** At so long a tick, cores are too short for a second round of syncs and pages, so stragglers wait for the next. */
+    private static final long ONE_ROUND_FROM_MICROS = 20_000;
+
     private record Round(Map<Proposer, PendingEntry> drafts, CompletableFuture<?> encoded) {}
 
     final WriteGate gate;
@@ -60,7 +63,7 @@ public final class LeaderRounds {
         this.clock = new StampClock(context);
         this.formats = new BlockFormats(context.loop(), context.config().tuning(), context::tickMicros);
         this.gate = WriteGate.of(context);
-        this.gather = context.newGather(this::flush);
+        this.gather = new Gather(context.loop(), context::tickMicros, this::paceMicros, this::flush);
     }
 
     /** Flushes a proposer along with what the other proxies bring. */
@@ -123,6 +126,11 @@ public final class LeaderRounds {
     public BraidException notLeader(int shard) {
         return new BraidException(
                 ErrorCode.NOT_LEADER, "Node " + context.self() + " does not lead shard " + shard + ".", 10);
+    }
+
+    private long paceMicros() {
+        boolean isPaced = context.rounds().isFull() || context.tickMicros() >= ONE_ROUND_FROM_MICROS;
+        return isPaced ? context.rounds().paceMicros() : 0;
     }
 
     private void flush() {
