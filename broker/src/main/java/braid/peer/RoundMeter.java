@@ -87,6 +87,12 @@ public final class RoundMeter {
         proxyMicros += ProxyCount.costMicros(batchCount, bytes);
     }
 
+    /** Counts another proxy's message. The number of proxies follows from the writers' alone, so this only shows the node's role. */
+    public void onPassedOn(int batchCount) {
+        need.count(0, batchCount);
+        proxyMicros++;
+    }
+
     /** Counts an entry that a replica here has applied. */
     public void onApplied(int batchCount) {
         need.count(1, batchCount);

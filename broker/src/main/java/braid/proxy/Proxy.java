@@ -179,6 +179,8 @@ public final class Proxy {
         batchesForwarded += batches.size();
         if (sentAt == WRITERS_LEVEL) {
             context.rounds().onWrite(batches.size(), bytes);
+        } else {
+            context.rounds().onPassedOn(batches.size());
         }
         forwarding.heard(sender);
     }
