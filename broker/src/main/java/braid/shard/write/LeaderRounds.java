@@ -33,7 +33,9 @@ public final class LeaderRounds {
     /** A shard that a merger has asked to close takes part in every round for so long. */
     private static final long CLOSE_AHEAD_MICROS = 10_000_000;
 
-    /** At so long a tick, cores are too short for a second round of syncs and pages, so stragglers wait for the next. */
+    private static final int COPIES = 3;
+
+    /** Behind two levels of proxies every round has stragglers. At so long a tick cores are too short for them, so they wait for the next. */
     private static final long ONE_ROUND_FROM_MICROS = 20_000;
 
     private record Round(Map<Proposer, PendingEntry> drafts, CompletableFuture<?> encoded) {}
@@ -129,7 +131,8 @@ public final class LeaderRounds {
     }
 
     private long paceMicros() {
-        boolean isPaced = context.rounds().isFull() || context.tickMicros() >= ONE_ROUND_FROM_MICROS;
+        boolean straggles = context.catalog().nodes() > COPIES * context.config().tuning().fanOut();
+        boolean isPaced = context.rounds().isFull() || (straggles && context.tickMicros() >= ONE_ROUND_FROM_MICROS);
         return isPaced ? context.rounds().paceMicros() : 0;
     }
 
