@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -44,7 +45,12 @@ final class TableSink implements ChangeSink {
     private final Connector.Registry registry;
     private final RowDebts debts;
     private final Leftovers leftovers;
+    private final Deletions deletions;
     private final Map<List<String>, String> namesByRoot = new HashMap<>();
+
+    /** By table id, the first row that this run has written. */
+    private final Map<String, Position> firstRows = new HashMap<>();
+
     private Optional<Checkpoint> latest;
     private volatile long savedLsn;
     private boolean hasBegun;
@@ -69,6 +75,7 @@ final class TableSink implements ChangeSink {
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
         this.scout = new SweepScout(client, writer, spec.name());
+        this.deletions = new Deletions(client, writer, unsaved, positions);
         this.registry = registry;
         this.debts = new RowDebts(registry, targets, this::nameOf);
         this.progress = new ProgressWriter(client, writer, spec, targets, positions, debts::lackingErasedRows);
@@ -117,9 +124,12 @@ final class TableSink implements ChangeSink {
         change.requireWithinLimits();
         String table = nameOf(change.definition());
         progress.onChange();
+        deletions.finishBefore(table, change.position());
         switch (change.op()) {
-            case CREATE, UPDATE, READ ->
+            case CREATE, UPDATE, READ -> {
+                firstRows.putIfAbsent(change.table(), change.position());
                 writer.put(table, keyOf(change), Bytes.of(change.value()), positions.of(change.position()));
+            }
             case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
@@ -144,7 +154,26 @@ final class TableSink implements ChangeSink {
 
     @Override
     public boolean isReadyToSweep(Table table, Position olderThan) {
-        return scout.hasLooked(new Sweep(spec.name(), table, olderThan.toString()), nameOf(table));
+        Sweep sweep = new Sweep(spec.name(), table, olderThan.toString());
+        return isNeedless(sweep) || scout.hasLooked(sweep, nameOf(table));
+    }
+
+    @Override
+    public boolean isSweeping() {
+        return deletions.arePending();
+    }
+
+    @Override
+    public void sweepSome() throws InterruptedException {
+        progress.onChange();
+        deletions.writeSome();
+    }
+
+    @Override
+    public void onMarker(Position place) {
+        if (deletions.arePending()) {
+            positions.pass(place);
+        }
     }
 
     @Override
@@ -161,7 +190,7 @@ final class TableSink implements ChangeSink {
         latest = Optional.of(checkpoint);
         hasBegun = true;
         progress.writeIfReady();
-        sweepLeftovers(checkpoint);
+        sweepBefore(checkpoint);
         Set<String> unswept = leftovers.pending();
         Bytes state = format.write(
                 source.identity(),
@@ -194,29 +223,32 @@ final class TableSink implements ChangeSink {
         client.await(writer.flush());
     }
 
-    /** A reader of one stream could not order news of a whole table against its rows, so it gets a delete for each. */
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
         Sweep sweep = new Sweep(spec.name(), cause.definition(), olderThan);
-        if (scout.hasFoundNothingFor(sweep)) {
-            return;
+        if (!isNeedless(sweep) && !scout.hasFoundNothingFor(sweep)) {
+            deletions.begin(sweep.in(nameOf(cause.definition())), cause);
         }
-        flush();
-        String table = nameOf(cause.definition());
-        List<Header> header = headerOf(cause);
-        Position at = cause.position();
-        sweep.in(table).scan(client, (key, row) -> {
-            writer.write(table, key, null, header, positions.nextAfter(at));
-            unsaved.add(key.length() + cause.value().length);
-        });
     }
 
-    private void sweepLeftovers(Checkpoint checkpoint) {
+    /** A first copy into a new table leaves no older row, which spares a read of all that it wrote. */
+    private boolean isNeedless(Sweep sweep) {
+        Position first = firstRows.get(sweep.table().id());
+        return targets.isNew(nameOf(sweep.table()))
+                && (first == null || first.toString().compareTo(sweep.olderThan()) >= 0);
+    }
+
+    private void sweepBefore(Checkpoint checkpoint) {
         try {
+            if (deletions.arePending()) {
+                progress.onChange();
+                deletions.finishBelow(checkpoint.lsn());
+            }
             if (leftovers.sweepSome(checkpoint, savedLsn)) {
                 progress.onChange();
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
+            throw new CompletionException(stopped); // The checkpoint would vouch for deletes that were not written.
         }
     }
 
@@ -244,7 +276,7 @@ final class TableSink implements ChangeSink {
         return Bytes.of(requireNonNull(change.key()));
     }
 
-    private static List<Header> headerOf(CapturedChange change) {
+    static List<Header> headerOf(CapturedChange change) {
         return List.of(new Header(DELETE_HEADER, Bytes.of(change.value())));
     }
 }
