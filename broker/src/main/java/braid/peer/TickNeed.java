@@ -81,9 +81,7 @@ final class TickNeed {
             nodesOfMachine = countNodesOfMachine();
             replicasOfMachine = replicas * nodesOfMachine / Math.max(COPIES, catalog.nodes());
         }
-        return Math.max(
-                BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0),
-                WideCluster.leastTickMicros(catalog.nodes(), host.cores()));
+        return BatchInterval.reserve(replicasOfMachine, coldPeriodsLeft > 0);
     }
 
     /** Ends a period, in which senders kept to this tick. */
