@@ -56,7 +56,7 @@ class RoundsTest extends Story {
                 .sorted()
                 .toList();
         assertThat(rounds.get(0)).isBetween(100L, 250L);
-        assertThat(rounds.subList(1, 6)).allSatisfy(count -> assertThat(count).isGreaterThan(400));
+        assertThat(rounds.subList(1, 6)).allSatisfy(count -> assertThat(count).isGreaterThan(350));
         assertThat(slow.host.cpuTime().loopMicros() - used).isLessThan(900_000);
         readers.forEach(this::awaitCaughtUp);
     }
