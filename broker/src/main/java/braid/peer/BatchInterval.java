@@ -111,8 +111,8 @@ final class BatchInterval {
      * were counted together, all proxies could be among those few.
      */
     static long common(List<Load> loads) {
-        LongStream leasts = loads.stream()
-                .mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE));
+        LongStream leasts =
+                loads.stream().mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE));
         LongStream ofRoles = loads.stream()
                 .filter(load -> !isOfBranch(load) && load.tickMicros() > 0)
                 .collect(groupingBy(load -> load.leaders() > 0 ? 0 : load.proxyMicros() > 0 ? 1 : 2))

@@ -131,7 +131,8 @@ public final class LeaderRounds {
     }
 
     private long paceMicros() {
-        boolean straggles = context.catalog().nodes() > COPIES * context.config().tuning().fanOut();
+        boolean straggles =
+                context.catalog().nodes() > COPIES * context.config().tuning().fanOut();
         boolean isPaced = context.rounds().isFull() || (straggles && context.tickMicros() >= ONE_ROUND_FROM_MICROS);
         return isPaced ? context.rounds().paceMicros() : 0;
     }

@@ -26,7 +26,8 @@ class RoundsTest extends Story {
 
         for (int i = 0; i < 5; i++) {
             Write write = writer.write(orders, key, "value");
-            world.runFor(6 * HOP_MICROS); // To the proxy, the leader, a follower and back, and the reader; and the syncs.
+            world.runFor(
+                    6 * HOP_MICROS); // To the proxy, the leader, a follower and back, and the reader; and the syncs.
             assertThat(reader.changes).contains(write);
             world.runFor(100_000);
         }
