@@ -10,6 +10,7 @@ import braid.link.TickClock;
 import braid.model.Feed;
 import braid.model.View;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What every part of a node is handed. */
 public record NodeContext(
@@ -59,20 +60,20 @@ public record NodeContext(
     }
 
     /**
-     * Returns whether a busy relay should merge a stream from its own replica, as it should if one node leads all shards. Every change waits for
-     * that node's loop, and its followers are the relays anyway. With several leaders a relay holds few of its readers' shards, or leads too.
+     * Returns whether this node, as a busy relay, should merge a stream from its own replica. That saves two hops. It does if it leads too, and
+     * so syncs in every round anyway, or if one node leads all shards. Other followers hold few of their readers' shards, and may sync in bulk.
      */
-    public boolean relaysMayMerge(int stream) {
-        return !isWide(stream) && hasLoneLeader();
+    public boolean mayMergeAsARelay(int stream) {
+        return !isWide(stream) && (hasLoneLeader() || preferredLeaders().anyMatch(node -> node == self()));
     }
 
-    private boolean hasLoneLeader() {
+    public boolean hasLoneLeader() {
+        return preferredLeaders().distinct().limit(2).count() == 1;
+    }
+
+    private Stream<Integer> preferredLeaders() {
         return catalog.shardMap().now().shards().stream()
-                        .flatMap(shard -> catalog.replicasOf(shard).stream().limit(1))
-                        .distinct()
-                        .limit(2)
-                        .count()
-                == 1;
+                .flatMap(shard -> catalog.replicasOf(shard).stream().limit(1));
     }
 
     /** Returns how long busy senders batch. */

@@ -7,6 +7,7 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
 import braid.wire.Records;
+import braid.wire.Since;
 
 /** The {@link Fields} of the records that travel in every tick. */
 final class RaftFields {
@@ -40,6 +41,14 @@ final class RaftFields {
             out.writeSigned(append.trustIndex());
             out.writeByte(append.inTouch() ? 1 : 0);
             out.writeByte(append.wantsAck() ? 1 : 0);
+            writeVouched(out, append.vouched());
+        }
+
+        @Since(9)
+        private void writeVouched(ByteWriter out, long vouched) {
+            if (vouched != 0) {
+                out.writeSigned(vouched);
+            }
         }
 
         @Override
@@ -50,7 +59,8 @@ final class RaftFields {
                     in.readSigned(),
                     in.readSigned(),
                     in.readByte() != 0,
-                    in.readByte() != 0);
+                    in.readByte() != 0,
+                    in.hasRemaining() ? in.readSigned() : 0);
         }
     };
 
