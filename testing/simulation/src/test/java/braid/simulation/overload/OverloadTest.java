@@ -1,9 +1,7 @@
 package braid.simulation.overload;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.simulation.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** No trouble may make more of itself on 36 nodes that pay for their work. {@link Outcome} has the limits. */
@@ -19,9 +17,19 @@ final class OverloadTest {
         });
     }
 
-    @ExpectedToFail
+    @Test
+    void aKilledProxyIsNotDialledAgainAndAgain() {
+        assertThat(run("trouble=kill", "for=7").breaches()).isEmpty();
+    }
+
+    @Test
     void aZonesLossAndReturnDoNotFeedThemselves() {
-        assertThat(run("trouble=cut").breaches()).as(SYMPTOM).isEmpty();
+        Outcome outcome = run("trouble=cut");
+
+        assertThat(outcome.breaches()).isEmpty();
+        assertThat(outcome.longestAtEndMillis()).isLessThan(outcome.longestInTroubleMillis());
+        assertThat(outcome.after())
+                .allSatisfy(second -> assertThat(second.slowNodes).isZero());
     }
 
     @Test
