@@ -1,5 +1,7 @@
 package braid.simulation.kafka;
 
+import braid.protocol.TopicAdminProtocol.NewStart;
+import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.KafkaProtocol;
@@ -83,6 +85,22 @@ final class CompactedRestoreTest extends TopicStory {
 
         alter("cleanup.policy=delete", "retention.ms=-1");
         assertThat(readFromTheBeginning().offsets()).isEqualTo(second);
+    }
+
+    @Test
+    void deletedRecordsStayDeletedUnderTheirNewOffsets() {
+        startCluster();
+        create("cleanup.policy=compact,delete", "retention.ms=-1");
+        write("a=1", "b=1", "c=1");
+        long identity = world.await(cluster.operator.describe(TOPIC)).identity();
+        world.await(cluster.operator.call(new DeleteRecords(TOPIC, identity, List.of(new NewStart(0, 2)))));
+        restore(backUp(), Duration.ZERO);
+        acceptTheLoss();
+
+        var offsets = readFromTheBeginning().offsets();
+        assertThat(offsets).singleElement().matches(offset -> offset % KafkaProtocol.SHIFT_STEP == 2);
+        assertThat(readFrom(offsets.get(0) - 1)).isEqualTo(REFUSED);
+        assertThat(readFrom(3)).isEqualTo(all());
     }
 
     @Test
