@@ -1,10 +1,10 @@
 package braid.simulation.kafka;
 
-import braid.protocol.TopicAdminProtocol.NewStart;
-import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.KafkaProtocol;
+import braid.protocol.TopicAdminProtocol.DeleteRecords;
+import braid.protocol.TopicAdminProtocol.NewStart;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
 import java.time.Duration;
