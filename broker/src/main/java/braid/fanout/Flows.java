@@ -304,7 +304,8 @@ final class Flows {
         if (flow.isTrailing()) {
             flow.hurryTo(sharedRead.frontAfter(from));
         } else if (sharedRead.flows.size() > 1) {
-            // Only a page beyond its start shows the others that they trail, and a quiet stream would take a second to send one.
+            // Only a page beyond its start shows the others that they trail, and a quiet stream would take a second to
+            // send one.
             flow.await(from.completeStamp() + 1);
         }
     }

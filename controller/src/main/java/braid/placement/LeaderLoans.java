@@ -2,10 +2,8 @@ package braid.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Set;
-import java.util.HashSet;
-import braid.catalog.Catalog;
 import braid.catalog.AdoptedVersion;
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Loan;
 import braid.catalog.Schema.Holding;
@@ -22,8 +20,10 @@ import braid.shard.Shards;
 import braid.wire.NeededVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +84,8 @@ public final class LeaderLoans {
             looking = true;
             List<Held> held = held();
             Map<Integer, Integer> percents = new HashMap<>(Map.of(context.self(), own));
-            var asked = Futures.all(held.stream().filter(Held::mayGo)
+            var asked = Futures.all(held.stream()
+                    .filter(Held::mayGo)
                     .flatMap(shard -> shard.replicas().stream())
                     .distinct()
                     .filter(node -> node != context.self() && !catalog.isAvoided(node))
@@ -105,7 +106,9 @@ public final class LeaderLoans {
         restingUntil.values().removeIf(until -> until <= now);
         Set<Loan> changed = new HashSet<>(known);
         known = catalog.loans();
-        known.stream().filter(loan -> !changed.remove(loan)).forEach(loan -> restingUntil.put(loan.shard(), now + REST_MICROS));
+        known.stream()
+                .filter(loan -> !changed.remove(loan))
+                .forEach(loan -> restingUntil.put(loan.shard(), now + REST_MICROS));
         changed.forEach(loan -> restingUntil.put(loan.shard(), now + REST_MICROS));
     }
 

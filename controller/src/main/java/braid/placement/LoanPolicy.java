@@ -37,12 +37,19 @@ final class LoanPolicy {
      */
     static Map<Integer, Integer> choose(int self, List<Held> held, Map<Integer, Integer> percents) {
         int own = percents.getOrDefault(self, 0);
-        double all = Math.max(1, held.stream().mapToDouble(shard -> shard.weight * (PART_FOR_HOLDING + (shard.isLed ? 1 : 0))).sum());
+        double all = Math.max(
+                1,
+                held.stream()
+                        .mapToDouble(shard -> shard.weight * (PART_FOR_HOLDING + (shard.isLed ? 1 : 0)))
+                        .sum());
         double left = own;
         Map<Integer, Integer> takers = new HashMap<>(percents);
         takers.remove(self);
         Map<Integer, Integer> chosen = new HashMap<>();
-        for (Held shard : held.stream().filter(Held::mayGo).sorted(Comparator.comparingLong(Held::weight).reversed()).toList()) {
+        for (Held shard : held.stream()
+                .filter(Held::mayGo)
+                .sorted(Comparator.comparingLong(Held::weight).reversed())
+                .toList()) {
             double cost = own * shard.weight / all;
             int lender = shard.replicas.get(0);
             int freest = shard.replicas.stream()
