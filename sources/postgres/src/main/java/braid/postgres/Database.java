@@ -112,7 +112,6 @@ final class Database implements AutoCloseable {
         options.setProperty("replication", "database");
         options.setProperty("preferQueryMode", "simple");
         options.setProperty("allowEncodingChanges", "true");
-        options.setProperty("socketFactory", SlotSockets.class.getName());
         return new Database(source, options);
     }
 
