@@ -193,6 +193,11 @@ public interface Catalog {
     /** Returns the nodes that hold a shard, the preferred leader first and slow nodes last; empty if unknown. Also for {@link #SHARD}. */
     List<Integer> replicasOf(int shard);
 
+    /** Returns the same as it is without {@link Loan}s. Those come and go with the load, and should not move every role. */
+    List<Integer> placeOf(int shard);
+
+    List<Loan> loans();
+
     @Nullable
     String addressOf(int node);
 
@@ -360,6 +365,9 @@ public interface Catalog {
 
     /** Returns whether a node is so slow that any other should do its work. {@link #onChange} tells of changes. */
     boolean isAvoided(int node);
+
+    /** Returns "" for a node that has no zone, or is not known. */
+    String zoneOf(int node);
 
     default @Nullable Table table(int id) {
         Feed feed = feed(id);

@@ -63,8 +63,12 @@ public final class RoundMeter {
 
     /** Returns how far apart this node's own rounds are. It is longer than the tick only while the node is full. */
     public long paceMicros() {
-        long tick = tickMicros();
-        return BatchInterval.isLonger(need.paceMicros(), tick) ? need.paceMicros() : tick;
+        return isFull() ? need.paceMicros() : tickMicros();
+    }
+
+    /** Returns whether this node has too much to do to keep to the tick. */
+    public boolean isFull() {
+        return BatchInterval.isLonger(need.paceMicros(), tickMicros());
     }
 
     /** Returns how many proxies each level of the routing tree uses. */
@@ -81,6 +85,12 @@ public final class RoundMeter {
     public void onWrite(int batchCount, long bytes) {
         need.count(0, batchCount);
         proxyMicros += ProxyCount.costMicros(batchCount, bytes);
+    }
+
+    /** Counts another proxy's message. The number of proxies follows from the writers' alone, so this only shows the node's role. */
+    public void onPassedOn(int batchCount) {
+        need.count(0, batchCount);
+        proxyMicros++;
     }
 
     /** Counts an entry that a replica here has applied. */

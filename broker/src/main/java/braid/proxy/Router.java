@@ -43,6 +43,9 @@ public final class Router {
 
     private static final int MOST_CHOICES = 9;
 
+    /** A proxy that has been away is the last choice for so long. */
+    private static final long CATCH_UP_MICROS = 3_000_000;
+
     /** The proxies of one branch, in use or standing by, and the order in which this node tries them. */
     private record Proxies(List<Integer> inUse, List<Integer> all, List<Integer> ownOrder) {}
 
@@ -154,12 +157,16 @@ public final class Router {
 
     /** Returns the proxy at a level on the way to a shard, or {@link Leaders#UNKNOWN} if none answers. */
     int proxyTo(int shard, int level) {
+        int justBack = Leaders.UNKNOWN;
         for (int node : level > tree().top() ? List.<Integer>of() : proxiesOf(tree().branchOf(shard, level)).ownOrder) {
             if (node != context.self() && context.peers().isReachable(node)) {
-                return node;
+                if (!context.peers().wasAwayWithin(node, CATCH_UP_MICROS)) {
+                    return node;
+                }
+                justBack = justBack == Leaders.UNKNOWN ? node : justBack;
             }
         }
-        return Leaders.UNKNOWN;
+        return justBack;
     }
 
     /** Returns the nodes that should send a branch's streams to readers: those with no other work, if there are enough. */
@@ -228,8 +235,10 @@ public final class Router {
         Proxies known = proxies.get(branch);
         if (known == null) {
             List<Integer> helpers = lastIfAvoided(branch.helpers());
-            int sound = (int)
-                    helpers.stream().filter(node -> !catalog.isAvoided(node)).count();
+            // Leaders are the first to be full, so no load makes proxies of them.
+            int sound = (int) followersOf(branch).stream()
+                    .filter(node -> !catalog.isAvoided(node))
+                    .count();
             int inUse = Math.min(divideUp(proxiesOfALevel, branch.siblings()), sound > 0 ? sound : helpers.size());
             known = new Proxies(
                     helpers.subList(0, inUse),

@@ -34,6 +34,11 @@ final class Nodes {
 
     private static final long SHUNNED_MICROS = 5_000_000;
 
+    private static final long PROBES_APART_MICROS = 500_000;
+
+    /** Work goes back to a node no sooner than this after its return, and not all at once. */
+    private static final long SETTLING_MICROS = 2_000_000;
+
     /** Only a load shows whether a way that has jammed is still narrow, and that trial costs a wait. */
     private static final long JAMMED_MICROS = 60_000_000;
 
@@ -47,6 +52,8 @@ final class Nodes {
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
         long jammedUntil = Long.MIN_VALUE;
+        long settledAt = Long.MIN_VALUE;
+        long probeAt = Long.MIN_VALUE;
         boolean lost;
         boolean foreign;
 
@@ -128,9 +135,23 @@ final class Nodes {
         return connect(contact(address), address);
     }
 
-    /** Returns whether a node answers. If not, dials it for the next time. */
+    /** Counts a link as in use. */
+    void keep(Link link) {
+        contacts.values().stream()
+                .filter(contact -> contact.link == link)
+                .forEach(contact -> contact.usedAt = loop.nowMicros());
+    }
+
+    /** Returns whether a node answers. If not, dials it for the next time, unless that has only just failed. */
     boolean probe(String address) {
-        return spareLink(address).answers();
+        Contact contact = contact(address);
+        return (contact.link != null || loop.nowMicros() >= contact.probeAt)
+                && spareLink(address).answers();
+    }
+
+    /** Returns whether a node is lost, or has only just come back and needs time to catch up. */
+    boolean isUnsettled(String address) {
+        return isLost(address) || loop.nowMicros() < contact(address).settledAt;
     }
 
     boolean isDoubted(String address) {
@@ -280,6 +301,9 @@ final class Nodes {
         }
         Link link = dial(address);
         contact.link = link;
+        if (contact.lost) {
+            contact.settledAt = loop.nowMicros() + loop.random().nextLong(SETTLING_MICROS, SETTLING_MICROS * 3 / 2);
+        }
         link.onClosed(reason -> onClosed(contact, link, reason));
         link.onWritable(() -> writableListeners.forEach(Runnable::run));
         link.onDoubted(reason -> lose(contact, link, reason));
@@ -367,6 +391,7 @@ final class Nodes {
         contact.lost = !isUnused(contact) || link.remote() == null || link.isDoubted();
         if (contact.lost) {
             contact.shunnedUntil = loop.nowMicros() + SHUNNED_MICROS;
+            contact.probeAt = loop.nowMicros() + PROBES_APART_MICROS;
         }
         if (closed == null) {
             lossListeners.forEach(listener -> listener.accept(link, reason));

@@ -23,6 +23,7 @@ import braid.peer.NodeContext;
 import braid.placement.Balancer;
 import braid.placement.FailureDetector;
 import braid.placement.LeaderHandover;
+import braid.placement.LeaderLoans;
 import braid.placement.MoveOrders;
 import braid.placement.NodeLifecycle;
 import braid.placement.PartitionRoom;
@@ -101,6 +102,7 @@ public final class Control {
         new RivalCatalogCheck(context.loop(), context.self(), catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
+        new LeaderLoans(context, shards, catalog, surveyor::fullPercent).start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start(disposer);
         new Restores(context, shards, catalog, editor, surveyor).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);

@@ -63,12 +63,16 @@ final class Contacts {
         return contact != null && contact.isDiskFull();
     }
 
+    int version() {
+        return transport.version();
+    }
+
     boolean isGone(int node) {
         return transport.isGone(node);
     }
 
     boolean isWritable(int node) {
-        return transport.isWritable(node);
+        return transport.isWritable(node) && !get(node).hasHadItsTurn();
     }
 
     void send(int node, RaftMessage raftMessage) {
