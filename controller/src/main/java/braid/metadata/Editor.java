@@ -213,7 +213,7 @@ public final class Editor {
 
     /** Runs a job again and again while this node leads, with a pause after each run. A refusal waits for the next. */
     public void whileLeading(long pauseMicros, Supplier<CompletableFuture<?>> job) {
-        Runnable again = () -> context.loop().schedule(pauseMicros, () -> whileLeading(pauseMicros, job));
+        Runnable again = () -> context.loop().scheduleOnGrid(pauseMicros, () -> whileLeading(pauseMicros, job));
         if (isLeading()) {
             Futures.whenDone(context.loop(), job.get(), done -> again.run(), refusal -> again.run());
         } else {

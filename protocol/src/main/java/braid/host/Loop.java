@@ -25,24 +25,23 @@ public interface Loop extends Executor {
     Timer schedule(long delayMicros, Runnable task);
 
     /**
-     * Runs a task again and again, about this far apart. Waking costs an idle process more than what it then does, so
-     * periods of 50 ms or more end on a common grid, where all that is due, and what other nodes send, shares one
-     * wake-up. A step of the clock moves one run by 25 ms at most.
+     * Runs a task after about this long. Waking costs an idle process more than what it then does, so delays of 50 ms or more
+     * end on a common grid, where all that is due, and what other nodes send, shares one wake-up. That moves them by 25 ms at most.
      */
+    default Timer scheduleOnGrid(long delayMicros, Runnable task) {
+        long grid = 50_000;
+        long offGrid = Math.floorMod(wallMicros() + delayMicros + grid / 2, grid);
+        return schedule(delayMicros < grid ? delayMicros : delayMicros + grid / 2 - offGrid, task);
+    }
+
+    /** Runs a task again and again, {@linkplain #scheduleOnGrid about} this far apart. */
     default Timer every(long periodMicros, Runnable task) {
         class Repeating implements Timer, Runnable {
-            private static final long GRID_MICROS = 50_000;
-
-            private Timer next = schedule(pause(), this);
-
-            private long pause() {
-                long offGrid = Math.floorMod(wallMicros() + periodMicros + GRID_MICROS / 2, GRID_MICROS);
-                return periodMicros < GRID_MICROS ? periodMicros : periodMicros + GRID_MICROS / 2 - offGrid;
-            }
+            private Timer next = scheduleOnGrid(periodMicros, this);
 
             @Override
             public void run() {
-                next = schedule(pause(), this);
+                next = scheduleOnGrid(periodMicros, this);
                 task.run();
             }
 

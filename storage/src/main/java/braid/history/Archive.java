@@ -102,18 +102,8 @@ public final class Archive {
     }
 
     public boolean areWritesHung() {
-        return isAnyHung(writeLanes.values()) || isAnyHung(otherLanes.values());
-    }
-
-    /** No stream, since even an idle node asks twenty times a second. */
-    private static boolean isAnyHung(Collection<WatchedWorker> lanes) {
-        for (WatchedWorker lane : lanes) {
-            if (lane.isHung()) {
-                return true;
-            }
-        }
-        return false;
-    }
+        return WatchedWorker.isAnyHung(writeLanes.values()) || WatchedWorker.isAnyHung(otherLanes.values());
+ }
 
     public boolean areReadsHung() {
         return readers.isHung();

@@ -56,7 +56,7 @@ final class ReadWorkers {
     }
 
     boolean isHung() {
-        return started.stream().anyMatch(WatchedWorker::isHung);
+        return WatchedWorker.isAnyHung(started);
     }
 
     /** Runs a reader's job. Jobs are short and taken in turn, so readers share fairly. */

@@ -1,5 +1,6 @@
 package braid.history;
 
+import java.util.Collection;
 import braid.host.Disk;
 import braid.host.Loop;
 import braid.host.Worker;
@@ -50,6 +51,16 @@ final class WatchedWorker implements Worker {
 
     int jobs() {
         return jobs;
+    }
+
+    /** No stream, since even an idle node asks twenty times a second. */
+    static boolean isAnyHung(Collection<WatchedWorker> workers) {
+        for (WatchedWorker worker : workers) {
+            if (worker.jobs > 0 && worker.isHung()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isHung() {

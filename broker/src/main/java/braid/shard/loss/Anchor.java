@@ -167,7 +167,7 @@ public final class Anchor {
                         : host.worker("anchor").submit(() -> renew(isFirst)),
                 hadRoom -> {
                     logsAtRenewal = hadRoom ? logs : logsAtRenewal;
-                    host.loop().schedule(RENEWAL_MICROS, () -> renewIfGrown(replicas));
+                    host.loop().scheduleOnGrid(RENEWAL_MICROS, () -> renewIfGrown(replicas));
                 },
                 host.loop()::fail);
     }

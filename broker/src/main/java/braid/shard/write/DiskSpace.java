@@ -109,7 +109,7 @@ public final class DiskSpace implements FreeSpace {
                     freeBytes = Math.max(0, answer.freeBytes - Math.max(0, wantedReserve - answer.reservedBytes));
                     admittedBytes = 0;
                     entryBytes = 0;
-                    host.loop().schedule(POLL_MICROS, this::poll);
+                    host.loop().scheduleOnGrid(POLL_MICROS, this::poll);
                 },
                 host.loop()::fail);
     }

@@ -104,7 +104,7 @@ public final class Restores {
     }
 
     private void look() {
-        Runnable again = () -> context.loop().schedule(LOOK_MICROS, this::look);
+        Runnable again = () -> context.loop().scheduleOnGrid(LOOK_MICROS, this::look);
         if ((catalog.hasNamedRestore() && editor.isLeading())
                 || shards.all().stream()
                         .anyMatch(shard -> shard.isHeld()

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection implements Connection, FlushQueue.Socket {
     private static final long LINGER_MICROS = 2_000_000;
 
-    private enum State {
+    private static final int READS_BETWEEN_ACK_DELAYS = 16;
+
+ private enum State {
         OPEN,
         /** This side has closed, and still tries to deliver what it sent. */
         CLOSING,
@@ -46,6 +48,7 @@ final class NettyConnection implements Connection, FlushQueue.Socket {
     private State state = State.OPEN;
     private Runnable onFirstInput = () -> {};
     private int pauses;
+ private int reads;
     private boolean flushWanted;
 
     /** Written on this thread alone, and read by the owner of a bridged connection. */
@@ -283,6 +286,9 @@ final class NettyConnection implements Connection, FlushQueue.Socket {
                 loop.fail(bug);
             }
             in.release();
+            if (++reads % READS_BETWEEN_ACK_DELAYS == 0) {
+                Sockets.delayAcks(requireNonNull(channel));
+            }
         }
 
         @Override

@@ -66,6 +66,20 @@ public final class Sockets {
                 PROBES);
     }
 
+    /**
+     * Has Linux acknowledge every second message of a busy connection, as it does where messages are answered. Pages and entries
+     * go only one way, and each would cost a packet back. Linux forgets this in a pause, so call it again now and then.
+     */
+    static void delayAcks(SocketChannel channel) {
+        try {
+            if (channel instanceof EpollSocketChannel epoll && epoll.isOpen()) {
+                epoll.config().setTcpQuickAck(false);
+            }
+        } catch (ChannelException unsupported) {
+            // The connection works as well without.
+        }
+    }
+
     /** Closes a channel and frees its unsent output. A usual close under TLS keeps that for seconds, to say goodbye. */
     public static void closeNow(Channel channel) {
         ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
