@@ -11,7 +11,6 @@ import braid.model.Dates;
 import braid.readiness.Visits;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -103,7 +102,7 @@ public final class Archive {
 
     public boolean areWritesHung() {
         return WatchedWorker.isAnyHung(writeLanes.values()) || WatchedWorker.isAnyHung(otherLanes.values());
- }
+    }
 
     public boolean areReadsHung() {
         return readers.isHung();

@@ -1,9 +1,9 @@
 package braid.history;
 
-import java.util.Collection;
 import braid.host.Disk;
 import braid.host.Loop;
 import braid.host.Worker;
+import java.util.Collection;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -26,7 +26,7 @@ final class NettyConnection implements Connection, FlushQueue.Socket {
 
     private static final int READS_BETWEEN_ACK_DELAYS = 16;
 
- private enum State {
+    private enum State {
         OPEN,
         /** This side has closed, and still tries to deliver what it sent. */
         CLOSING,
@@ -48,7 +48,7 @@ final class NettyConnection implements Connection, FlushQueue.Socket {
     private State state = State.OPEN;
     private Runnable onFirstInput = () -> {};
     private int pauses;
- private int reads;
+    private int reads;
     private boolean flushWanted;
 
     /** Written on this thread alone, and read by the owner of a bridged connection. */
