@@ -5,12 +5,13 @@ import braid.link.LinkProtocol.EchoRequest;
 import braid.link.LinkProtocol.Hello;
 import braid.link.LinkProtocol.Ping;
 import braid.link.LinkProtocol.Signal;
+import braid.link.LinkProtocol.Strained;
 import braid.wire.Message;
 
 /**
  * The dialling end, which must notice trouble fast, to go elsewhere. It asks for echoes, and doubts the link while one is
  * overdue. A doubted link stays open, so a wrong doubt ends with the echo, whose delay then makes the next wait longer.
- * In a {@link Spell}, only the links that its first fault has hit are doubted before the longest wait is over.
+ * In a {@link Spell}, only the links that its first fault has hit are doubted quickly.
  *
  * <p>An echo may queue behind megabytes in either direction. So only time counts in which nothing arrived here, or in
  * which, by its own pings, nothing arrived at the other end. If it is stuck in such a queue, the link has {@linkplain Jams jammed}.
@@ -39,7 +40,7 @@ final class Prober implements Liveness {
     private final Links links;
     private final AnswerTimeout.Peak roundTrips = new AnswerTimeout.Peak();
 
-    /** Whether the last link to this address was given up, and this one has yet to be greeted. Doubting it sends no work elsewhere. */
+    /** Whether silence is expected at this address, and there has been no greeting. */
     private boolean wasSilent;
 
     /** The greeting is the first echo. */
@@ -59,6 +60,7 @@ final class Prober implements Liveness {
     private boolean workSinceAsked;
     private boolean doubted;
     private long answeredInSpell = -1;
+    private int warnedSweepsLeft;
     private long slowestEcho;
     private long quickestEcho = Long.MAX_VALUE;
     private int sweepsHeardInARow;
@@ -100,6 +102,8 @@ final class Prober implements Liveness {
         if (!(message instanceof Signal || message instanceof Hello)) {
             work |= 1;
             workSinceAsked = true;
+        } else if (message instanceof Strained) {
+            warnedSweepsLeft = Spell.WARNING_SWEEPS;
         } else if (asking && message instanceof Ping ping) {
             sendsLoad = ping.loaded();
             missed |= sweepsSinceAsked >= ECHO_SWEEPS;
@@ -136,6 +140,7 @@ final class Prober implements Liveness {
         sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
         sweepsHeardInARow = heard ? sweepsHeardInARow + 1 : 0;
         wasFull |= !link.isWritable();
+        warnedSweepsLeft = Math.max(0, warnedSweepsLeft - 1);
         sweepsSinceSignal++;
         sweepsSinceAsked++;
         sweepsSinceSent++;
@@ -251,11 +256,12 @@ final class Prober implements Liveness {
             link.giveUp(why);
         } else if (sweepsOverdue >= patience && !doubted) {
             links.spell.onTrouble();
-            if (mayDoubtEarly() || sweepsOverdue == AnswerTimeout.MOST_SWEEPS) {
+            if (mayDoubtEarly() || sweepsOverdue >= links.spell.patienceSweeps()) {
                 doubted = true;
                 if (greeted) {
                     links.checkAll();
                 }
+                links.onDoubt();
                 link.doubt(why);
             }
         }
@@ -263,6 +269,7 @@ final class Prober implements Liveness {
 
     /** A node that has answered since the spell began was not hit by its fault, and is about to get the backlog. */
     private boolean mayDoubtEarly() {
-        return wasSilent || links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
+        boolean isFirstFault = links.spell.isCalm() || (links.spell.isNew() && answeredInSpell != links.spell.number());
+        return wasSilent || (isFirstFault && warnedSweepsLeft == 0);
     }
 }
