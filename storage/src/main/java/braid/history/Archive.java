@@ -11,7 +11,6 @@ import braid.model.Dates;
 import braid.readiness.Visits;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,17 +101,7 @@ public final class Archive {
     }
 
     public boolean areWritesHung() {
-        return isAnyHung(writeLanes.values()) || isAnyHung(otherLanes.values());
-    }
-
-    /** No stream, since even an idle node asks twenty times a second. */
-    private static boolean isAnyHung(Collection<WatchedWorker> lanes) {
-        for (WatchedWorker lane : lanes) {
-            if (lane.isHung()) {
-                return true;
-            }
-        }
-        return false;
+        return WatchedWorker.isAnyHung(writeLanes.values()) || WatchedWorker.isAnyHung(otherLanes.values());
     }
 
     public boolean areReadsHung() {
