@@ -49,6 +49,9 @@ public final class Futures {
     }
 
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+        if (futures.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
     }

@@ -88,8 +88,15 @@ public final class Page {
         this.dates = dates;
         this.lineage = lineage;
         this.pieces = pieces;
-        this.weight = sum(Piece::storedBytes) + OVERHEAD_BYTES;
-        this.changes = sum(Piece::changes);
+        int bytes = OVERHEAD_BYTES;
+        int count = 0;
+        for (int i = 0; i < pieces.size(); i++) {
+            Piece piece = pieces.get(i);
+            bytes += piece.storedBytes();
+            count += piece.changes();
+        }
+        this.weight = bytes;
+        this.changes = count;
     }
 
     /** Makes a page that only confirms a position. */
@@ -151,11 +158,13 @@ public final class Page {
 
     /** Returns the page with each piece {@linkplain Piece#quickToExpand quick to expand}. */
     public Page quickToExpand() {
-        if (isOutsize()) {
-            return this; // It would take three more copies, and no longer be small while it waits for slow readers.
+        // An outsize one would take three more copies, and no longer be small while it waits for slow readers.
+        for (int i = 0; i < pieces.size(); i++) {
+            if (pieces.get(i).isSlowToExpand() && !isOutsize()) {
+                return new Page(from, to, handOff, dates, lineage, pieces.stream().map(Piece::quickToExpand).toList());
+            }
         }
-        List<Piece> quick = pieces.stream().map(Piece::quickToExpand).toList();
-        return quick.equals(pieces) ? this : new Page(from, to, handOff, dates, lineage, quick);
+        return this;
     }
 
     public Page with(Lineage other) {

@@ -243,13 +243,17 @@ public record Piece(
 
     /** Returns the piece with LZ4 in place of zstd. It is then about 70% larger, and four times as quick to expand. */
     public Piece quickToExpand() {
-        if (packing != 1 + Codec.ZSTD.number()) {
+        if (!isSlowToExpand()) {
             return this;
         }
         return withBody(open(new byte[rawBytes], 0).readRaw(rawBytes)).compressedWith(Codec.LZ4);
     }
 
-    public Piece withBody(Bytes other) {
+    boolean isSlowToExpand() {
+ return packing == 1 + Codec.ZSTD.number();
+ }
+
+ public Piece withBody(Bytes other) {
         return with(packing, other);
     }
 

@@ -11,7 +11,7 @@ import net.jpountz.lz4.LZ4Factory;
  */
 public enum Codec {
     /** Compression gained too little, so the bytes are as they were. */
-    PLAIN {
+    PLAIN(0) {
         @Override
         int compress(Bytes raw, byte[] into) {
             System.arraycopy(raw.array(), raw.offset(), into, 0, raw.length());
@@ -25,8 +25,8 @@ public enum Codec {
         }
     },
 
-    LZ4 {
-        @Override
+    LZ4(1) {
+ @Override
         int compress(Bytes raw, byte[] into) {
             return Lz4.FACTORY.fastCompressor().compress(raw.array(), raw.offset(), raw.length(), into, 0, into.length);
         }
@@ -43,7 +43,7 @@ public enum Codec {
         }
     },
 
-    ZSTD {
+    ZSTD(2) {
         @Override
         int compress(Bytes raw, byte[] into) {
             return Zstandard.FASTEST.compress(raw, into);
@@ -70,7 +70,13 @@ public enum Codec {
     private static final int SCRATCH_BYTES = 128 << 10;
     private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
 
-    public static Codec of(int number) {
+    private final int number;
+
+ Codec(int number) {
+ this.number = number;
+ }
+
+ public static Codec of(int number) {
         if (number < 0 || number >= BY_NUMBER.size()) {
             throw new MalformedException("There is no codec " + number);
         }
@@ -79,7 +85,7 @@ public enum Codec {
 
     /** Returns what stands for it in messages and files. */
     public int number() {
-        return BY_NUMBER.indexOf(this);
+        return number;
     }
 
     /** Compresses with this codec, or leaves the bytes {@link #PLAIN}. */

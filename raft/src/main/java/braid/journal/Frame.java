@@ -34,7 +34,9 @@ record Frame(int kind, Bytes payload) {
         out.writeByte(kind);
         CRC32C crc = new CRC32C();
         crc.update(out.view().array(), 4, OVERHEAD - 4);
-        payload.forEach(part -> crc.update(part.array(), part.offset(), part.length()));
+        for (Bytes part : payload) {
+ crc.update(part.array(), part.offset(), part.length());
+ }
         out.setFixed(0, crc.getValue() ^ salt, 4);
         return out.view();
     }

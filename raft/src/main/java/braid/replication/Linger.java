@@ -1,5 +1,7 @@
 package braid.replication;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -15,24 +17,26 @@ final class Linger {
     /** Bursts further apart than this are no rhythm. */
     private static final long RHYTHM_MICROS = 50_000;
 
-    private record Burst(long start, Set<Integer> sources) {}
+    private record Burst(long start, IntArrayList sources) {}
 
-    private final Map<Integer, Burst> lastBurstOf = new HashMap<>();
-    private final Set<Integer> awaited = new TreeSet<>();
-    private Burst burst = new Burst(Long.MIN_VALUE / 2, new TreeSet<>());
+    private final Int2ObjectHashMap<Burst> lastBurstOf = new Int2ObjectHashMap<>();
+    private final IntArrayList awaited = new IntArrayList();
+    private Burst burst = new Burst(Long.MIN_VALUE / 2, new IntArrayList());
 
     void onEntries(int source, long now) {
         if (now - burst.start > BURST_MICROS) {
-            burst = new Burst(now, new TreeSet<>());
+            burst = new Burst(now, new IntArrayList());
             awaited.clear();
             Burst last = lastBurstOf.get(source);
             if (last != null && now - last.start <= RHYTHM_MICROS) {
                 awaited.addAll(last.sources);
             }
         }
-        burst.sources.add(source);
-        awaited.remove(source);
-        lastBurstOf.put(source, burst);
+        if (!burst.sources.containsInt(source)) {
+            burst.sources.addInt(source);
+            awaited.removeInt(source);
+            lastBurstOf.put(source, burst);
+        }
     }
 
     long microsLeft(long now) {

@@ -142,7 +142,7 @@ public final class LeaderRounds {
             flushAfterEncoding = true;
             return;
         }
-        long stamp = due.stream().anyMatch(proposer -> proposer.gatheredBytes() > 0) ? startRound() : tickStamp();
+        long stamp = hasChanges() ? startRound() : tickStamp();
         List<Proposer> proposers = List.copyOf(due);
         due.clear();
         Map<Proposer, PendingEntry> drafts = new LinkedHashMap<>();
@@ -177,6 +177,15 @@ public final class LeaderRounds {
         asked.keySet().forEach(shard -> shard.closeAhead(lastStamp));
         isStartingRound = false;
         return lastStamp;
+    }
+
+    private boolean hasChanges() {
+        for (Proposer proposer : due) {
+            if (proposer.gatheredBytes() > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Only a shard that fills whole entries gains by it. Otherwise it is better to wait, and make fewer entries. */
