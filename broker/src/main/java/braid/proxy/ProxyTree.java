@@ -76,6 +76,26 @@ final class ProxyTree {
         return nodes.stream().sorted(Comparator.comparing(turns::get)).toList();
     }
 
+    /** Returns the proxy for each sender. None gets more than its share of them, and within that a sender stays in its zone. */
+    Map<Integer, Integer> deal(List<Integer> senders, List<Integer> proxies) {
+        Map<Integer, Integer> dealt = new HashMap<>();
+        Map<Integer, Integer> taken = new HashMap<>();
+        int share = divideUp(senders.size(), Math.max(1, proxies.size()));
+        for (boolean anyZone : List.of(false, true)) {
+            for (int sender : senders) {
+                proxies.stream()
+                        .filter(proxy -> !dealt.containsKey(sender) && taken.getOrDefault(proxy, 0) < share)
+                        .filter(proxy -> anyZone || zoneOf(proxy).equals(zoneOf(sender)))
+                        .min(Comparator.comparing(proxy -> taken.getOrDefault(proxy, 0)))
+                        .ifPresent(proxy -> {
+                            dealt.put(sender, proxy);
+                            taken.merge(proxy, 1, Integer::sum);
+                        });
+            }
+        }
+        return dealt;
+    }
+
     private void add(List<Branch> level) {
         Map<Integer, Branch> branches = new HashMap<>();
         level.forEach(branch -> branch.shards.forEach(shard -> branches.put(shard, branch)));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,10 +238,23 @@ public final class Router {
                     helpers.subList(0, inUse),
                     helpers.subList(0, Math.min(helpers.size(), inUse + STANDBYS)),
                     List.of());
-            known = new Proxies(known.inUse, known.all, inOrder(known, context.self(), tree().zoneOf(context.self())));
+            known = new Proxies(known.inUse, known.all, ownOrderOf(known, branch));
             proxies.put(branch, known);
         }
         return known;
+    }
+
+    /** A branch has only a few senders above it for each of its proxies, which dice would spread very unevenly. */
+    private List<Integer> ownOrderOf(Proxies choices, Branch branch) {
+        List<Integer> byDice = inOrder(choices, context.self(), tree().zoneOf(context.self()));
+        if (branch.level() == tree().top()) {
+            return byDice;
+        }
+        List<Integer> above = proxiesOf(tree().branchOf(branch.firstShard(), branch.level() + 1)).inUse;
+        Integer dealt = tree().deal(above, choices.inUse).get(context.self());
+        return dealt == null
+                ? byDice
+                : Stream.concat(Stream.of(dealt), byDice.stream()).distinct().toList();
     }
 
     /**

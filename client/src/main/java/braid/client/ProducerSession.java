@@ -37,9 +37,6 @@ final class ProducerSession {
     /** Longer than a change of leader takes. */
     private static final long PATIENCE_MICROS = 2_000_000;
 
-    /** A proxy that has saved a batch this lately works, and a silence is the shard's own. */
-    private static final long LATELY_MICROS = 400_000;
-
     /** A proxy that is cut off finds that out only after a longer silence than this. */
     private static final long JUST_NOW_MICROS = 100_000;
 
@@ -480,7 +477,7 @@ final class ProducerSession {
             way.keep(link);
             return;
         }
-        boolean servesOthers = now - way.savedAt() < LATELY_MICROS;
+        boolean servesOthers = way.savedAt() > waitingSince;
         if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
             return;
         }

@@ -15,10 +15,12 @@ final class SendWindow {
     private static final int MAX_BYTES = 4 << 20;
 
     /** An answer is slow if it takes this much longer than twice the quickest. */
-    static final long SLACK_MICROS = 120_000;
+    private static final long SLACK_MICROS = 120_000;
+
+    private static final long MOST_COVERED_MICROS = 2_000_000;
 
     private final DelayWindow window = new DelayWindow(MIN_BYTES, 2 * MIN_BYTES, MAX_BYTES, 1);
-    private final UsualRate usual = new UsualRate();
+    private final UsualRate usual = new UsualRate(MOST_COVERED_MICROS);
 
     /** After a setback the next copy is likely to be refused too, or to be needless, so only one goes until it is answered. */
     private boolean probing;

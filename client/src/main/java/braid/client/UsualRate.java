@@ -6,12 +6,10 @@ package braid.client;
  */
 final class UsualRate {
     /**
-     * The rate is granted for one and a half of the last round trip, within these bounds. If a failover's whole
+     * The rate is granted for one and a half of the last round trip, and at least for this long. If a failover's whole
      * backlog went at once, one writer's oldest change would wait behind the newest of all others.
      */
     private static final long LEAST_COVERED_MICROS = 120_000;
-
-    private static final long MOST_COVERED_MICROS = 2_000_000;
 
     /** After a longer silence the leader is more likely gone than far. */
     private static final long MOST_UNANSWERED_MICROS = 300_000;
@@ -21,10 +19,15 @@ final class UsualRate {
 
     private static final double BACKLOG_MEMORY_MICROS = 10_000_000;
 
+    private final long mostCoveredMicros;
     private double bytesPerMicro;
     private long coveredMicros = LEAST_COVERED_MICROS;
     private long unansweredMicros;
     private long answeredAt;
+
+    UsualRate(long mostCoveredMicros) {
+        this.mostCoveredMicros = mostCoveredMicros;
+    }
 
     /** Returns how much may be under way for the sake of this rate. */
     long bytes() {
@@ -35,7 +38,7 @@ final class UsualRate {
         bytesPerMicro *=
                 Math.max(0, 1 - Math.abs(now - answeredAt) / (isUsual ? MEMORY_MICROS : BACKLOG_MEMORY_MICROS));
         bytesPerMicro += isUsual ? bytes / MEMORY_MICROS : 0;
-        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min((now - sentAt) * 3 / 2, MOST_COVERED_MICROS));
+        coveredMicros = Math.max(LEAST_COVERED_MICROS, Math.min((now - sentAt) * 3 / 2, mostCoveredMicros));
         unansweredMicros = 0;
         answeredAt = now;
     }

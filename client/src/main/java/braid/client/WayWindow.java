@@ -11,9 +11,19 @@ import java.util.ArrayDeque;
  * <p>What went before an answered batch, or with it, has left the shared queues. So a shard that is slow or stuck holds up no other.
  */
 final class WayWindow {
-    private static final int LEAST_BYTES = 32 << 10;
-    private static final int FIRST_BYTES = 128 << 10;
+    /** A batch costs a node as much as so many bytes. */
+    private static final int BATCH_BYTES = 500;
+
+    private static final int LEAST_BYTES = 16 << 10;
     private static final int MOST_BYTES = 256 << 20;
+
+    /** These keep the queues shorter than the life of a copy. */
+    private static final long SLACK_MICROS = 250_000;
+
+    private static final long MOST_COVERED_MICROS = 400_000;
+
+    /** If answers stay slow for so many round trips with the least window, the way has become longer. */
+    private static final int TRIPS_AT_THE_LEAST = 3;
 
     /** A full window may hold only what went to stuck shards. So it still lets batches through at this rate, for their answers. */
     private static final double TRICKLE_BYTES_PER_MICRO = 0.032;
@@ -30,20 +40,26 @@ final class WayWindow {
         }
     }
 
-    private final DelayWindow window = new DelayWindow(LEAST_BYTES, FIRST_BYTES, MOST_BYTES, 1);
-    private final UsualRate usual = new UsualRate();
+    private final DelayWindow window = new DelayWindow(LEAST_BYTES, 2 * LEAST_BYTES, MOST_BYTES, 1);
+    private final UsualRate usual = new UsualRate(MOST_COVERED_MICROS);
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private long bytesUnderWay;
     private long fullAt = Long.MIN_VALUE;
 
+    /** While all answers are slow, when their present round trip began. */
+    private long slowTripAt = Long.MAX_VALUE;
+
+    private int tripsAtTheLeast;
+
     /** Returns whether a batch may go now, and if so counts it. Only a session that has nothing under way may trickle. */
-    boolean tryTake(int bytes, long now, boolean mayTrickle) {
+    boolean tryTake(int changeBytes, long now, boolean mayTrickle) {
+        int bytes = changeBytes + BATCH_BYTES;
         Round last = rounds.peekLast();
         if (last != null && bytesUnderWay >= window.bytes()) {
             usual.onUnanswered(now - rounds.element().sentAt);
             if (bytesUnderWay >= usual.bytes()) {
                 fullAt = now;
-                double dueMicros = Math.min(bytes / TRICKLE_BYTES_PER_MICRO, LONGEST_TRICKLE_MICROS);
+                double dueMicros = Math.min(changeBytes / TRICKLE_BYTES_PER_MICRO, LONGEST_TRICKLE_MICROS);
                 if (!mayTrickle || now - last.sentAt < dueMicros) {
                     return false;
                 }
@@ -68,12 +84,26 @@ final class WayWindow {
         }
         bytesUnderWay -= bytes;
         boolean wasFull = fullAt >= sentAt;
-        boolean isSlow = window.isSlow(now - sentAt, SendWindow.SLACK_MICROS);
-        if (isSlow && usual.bytes() <= LEAST_BYTES) {
-            window.suspectLongerWay(now - sentAt);
-        }
-        window.onAnswered(bytes, now - sentAt, SendWindow.SLACK_MICROS, wasFull);
+        boolean isSlow = window.isSlow(now - sentAt, SLACK_MICROS);
+        window.onAnswered(bytes, now - sentAt, SLACK_MICROS, wasFull);
         usual.onAnswered(bytes, sentAt, now, !wasFull && !isSlow);
+        if (!isSlow) {
+            slowTripAt = Long.MAX_VALUE;
+            tripsAtTheLeast = 0;
+        } else if (sentAt >= slowTripAt) {
+            slowTripAt = now;
+            onSlowTrip(now - sentAt);
+        } else {
+            slowTripAt = Math.min(slowTripAt, now);
+        }
+    }
+
+    /** More than a hiccup, so the usual rate may be too much now. */
+    private void onSlowTrip(long micros) {
+        usual.halve();
+        if (Math.max(window.bytes(), usual.bytes()) <= LEAST_BYTES && ++tripsAtTheLeast >= TRIPS_AT_THE_LEAST) {
+            window.accept(micros, SLACK_MICROS);
+        }
     }
 
     /** Forgets what is under way, since that will not be answered here. */

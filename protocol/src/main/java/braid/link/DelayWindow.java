@@ -11,8 +11,6 @@ public final class DelayWindow {
      */
     private static final int MEMORY_ANSWERS = 1024;
 
-    private static final int FEW_ANSWERS = 16;
-
     private final int leastBytes;
     private final int mostBytes;
     private final int growthDivisor;
@@ -47,9 +45,9 @@ public final class DelayWindow {
         }
     }
 
-    /** Hears of a slow answer from a sender that has few of them. If the window is at its least, the way has probably become longer. */
-    public void suspectLongerWay(long roundTripMicros) {
-        quickest += bytes == leastBytes ? (roundTripMicros - quickest) / FEW_ANSWERS : 0;
+    /** Takes a round trip that the least window has not shortened for the way's own, so that it is just not slow. */
+    public void accept(long roundTripMicros, long slackMicros) {
+        quickest = Math.max(quickest, (roundTripMicros + roundTripMicros / 8 - slackMicros) / 2);
     }
 
     public boolean isSlow(long roundTripMicros, long slackMicros) {

@@ -16,6 +16,7 @@ import braid.simulation.Story;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +80,20 @@ class RoutingTest extends Story {
                 IntStream.range(0, 400).mapToObj(i -> new SimWriter(cluster)).toList();
         assertThat(proxiesUsedBy(writers.subList(0, 12), 15)).hasSize(1);
         assertThat(proxiesUsedBy(writers, 4).size()).isGreaterThan(3);
+    }
+
+    @Test
+    void theUpperProxiesAreDealtEvenlyToTheLowerOnes() {
+        start(new Plan(72, 24, Policy.DEFAULT, withTickOf(20_000, Tuning.DEFAULT).withFanOut(12)).inZones(3), 240, 1);
+        List<SimWriter> writers =
+                IntStream.range(0, 700).mapToObj(i -> new SimWriter(cluster)).toList();
+        proxiesUsedBy(writers, 4);
+        Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
+        proxiesUsedBy(writers, 1);
+
+        List<String> lower = passes.values().stream().flatMap(Set::stream).toList();
+        assertThat(lower).hasSizeGreaterThanOrEqualTo(8);
+        assertThat(lower).allMatch(proxy -> Collections.frequency(lower, proxy) <= 2);
     }
 
     @Test
