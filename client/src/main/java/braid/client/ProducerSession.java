@@ -409,6 +409,7 @@ final class ProducerSession {
             InFlight saved = inFlight.remove();
             reached = answer.point();
             moved = false;
+            way.onSaved();
             onProgress();
             lastWaitMicros = savedAt - saved.firstSentAt;
             window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
@@ -477,7 +478,7 @@ final class ProducerSession {
             way.keep(link);
             return;
         }
-        boolean servesOthers = way.savedAt() > waitingSince;
+        boolean servesOthers = now - way.savedAt() < stallMicros();
         if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
             return;
         }
@@ -644,7 +645,6 @@ final class ProducerSession {
         refusedSince = NOT_REFUSED;
         savedOnASpare = way != home;
         retries = 0;
-        way.onSaved();
     }
 
     /** Hears that the proxy cannot reach the shard, and returns whether the next copy goes to another. */

@@ -49,6 +49,7 @@ final class WayWindow {
     /** While all answers are slow, when their present round trip began. */
     private long slowTripAt = Long.MAX_VALUE;
 
+    private boolean hadSlowTrip;
     private int tripsAtTheLeast;
 
     /** Returns whether a batch may go now, and if so counts it. Only a session that has nothing under way may trickle. */
@@ -98,8 +99,16 @@ final class WayWindow {
         }
     }
 
+    /** Returns whether answers have been slow for more than a round trip, once for each. */
+    boolean takeSlowTrip() {
+        boolean was = hadSlowTrip;
+        hadSlowTrip = false;
+        return was;
+    }
+
     /** More than a hiccup, so the usual rate may be too much now. */
     private void onSlowTrip(long micros) {
+        hadSlowTrip = true;
         usual.halve();
         if (Math.max(window.bytes(), usual.bytes()) <= LEAST_BYTES && ++tripsAtTheLeast >= TRIPS_AT_THE_LEAST) {
             window.accept(micros, SLACK_MICROS);

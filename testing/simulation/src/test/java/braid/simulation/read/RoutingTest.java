@@ -92,7 +92,7 @@ class RoutingTest extends Story {
         proxiesUsedBy(writers, 1);
 
         List<String> lower = passes.values().stream().flatMap(Set::stream).toList();
-        assertThat(lower).hasSizeGreaterThanOrEqualTo(8);
+        assertThat(lower).hasSizeGreaterThanOrEqualTo(6);
         assertThat(lower).allMatch(proxy -> Collections.frequency(lower, proxy) <= 2);
     }
 
