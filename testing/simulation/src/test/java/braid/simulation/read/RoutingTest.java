@@ -84,7 +84,15 @@ class RoutingTest extends Story {
 
     @Test
     void theUpperProxiesAreDealtEvenlyToTheLowerOnes() {
-        start(new Plan(72, 24, Policy.DEFAULT, withTickOf(20_000, Tuning.DEFAULT).withFanOut(12)).inZones(3), 240, 1);
+        start(
+                new Plan(
+                                72,
+                                24,
+                                Policy.DEFAULT,
+                                withTickOf(20_000, Tuning.DEFAULT).withFanOut(12))
+                        .inZones(3),
+                240,
+                1);
         List<SimWriter> writers =
                 IntStream.range(0, 700).mapToObj(i -> new SimWriter(cluster)).toList();
         proxiesUsedBy(writers, 4);
