@@ -96,7 +96,7 @@ def profile(pids, event, seconds):
         for each in [subprocess.Popen(["jcmd", str(pid), "JVMTI.agent_load", os.environ["X_PROFILER"], f'"{command},total,threads,file={TMP}/{pid}.{event}"'],
                                       stdout=subprocess.DEVNULL) for pid in pids]:
             each.wait()
-    tell("start,event=" + ("alloc" if event == "alloc" else "ctimer,interval=" + os.environ.get("X_IV", "1ms")))
+    tell("start,event=" + ("alloc" if event == "alloc" else "cpu,interval=" + os.environ.get("X_IV", "1013us")))
     time.sleep(seconds)
     tell("stop,collapsed")
     return [[(line.rsplit(" ", 1)[0].split(";"), int(line.rsplit(" ", 1)[1]) / seconds) for line in read(f"{TMP}/{pid}.{event}").splitlines()] for pid in pids]
