@@ -57,6 +57,9 @@ final class BatchInterval {
     /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
     private static final double MACHINE_FULL_AT = 5.0 / 6;
 
+    /** A full node skips rounds until they are one part in so many of its work. On a slow machine they cost several times their price. */
+    private static final int LEAST_PART_IF_FULL = 64;
+
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
 
@@ -100,10 +103,11 @@ final class BatchInterval {
         return busy * Math.min(1 + room * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
     }
 
-    /** Returns the next pace of a node that was so busy at the present one. It counts once it {@linkplain #isLonger is longer} than the tick. */
+    /** Returns the next pace of a node that was so busy at the present one. It counts once it {@linkplain #isLonger is longer} than the tick.
+     * What is over the {@linkplain #atMostTheLongest longest} only serves to lengthen the tick. */
     static double pace(double present, double busy, double roundsPart) {
-        double load = busy * Math.min(1 / FULL_AT, LEAST_PART_OF_WORK * roundsPart);
-        return Math.min(LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
+        double load = busy * Math.min(1 / FULL_AT, LEAST_PART_IF_FULL * roundsPart);
+        return Math.min(MOST_TICKS_IN_A_PACE * LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
     }
 
     /**
@@ -119,7 +123,7 @@ final class BatchInterval {
                 .values()
                 .stream()
                 .mapToLong(BatchInterval::neededByMost);
-        return LongStream.concat(leasts, ofRoles).max().orElse(0);
+        return atMostTheLongest(LongStream.concat(leasts, ofRoles).max().orElse(0));
     }
 
     private static long neededByMost(List<Load> nodes) {
@@ -163,6 +167,10 @@ final class BatchInterval {
         boolean differs = isLonger(needed, present) || needed < present - present / 5;
         long suiting = inSteps((double) needed);
         return differs || suiting >= LONGEST_MICROS ? suiting : present;
+    }
+
+    static long atMostTheLongest(long micros) {
+        return Math.min(LONGEST_MICROS, micros);
     }
 
     static boolean isLonger(long micros, long tick) {

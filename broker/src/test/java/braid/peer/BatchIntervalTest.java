@@ -114,6 +114,7 @@ class BatchIntervalTest {
         assertThat(common(13, 3, 12_000)).isEqualTo(4_000);
         assertThat(common(12, 4, 12_000)).isEqualTo(12_000);
         assertThat(common(15, 1, 40_000)).isEqualTo(10_000);
+        assertThat(common(15, 1, (long) paceAtRest(1, 5_000))).isEqualTo(40_000);
     }
 
     @Test
@@ -134,7 +135,7 @@ class BatchIntervalTest {
         assertThat(paceAtRest(0.3, 2_000)).isEqualTo(4_000);
         assertThat(paceAtRest(0.35, 5_000)).isCloseTo(10_000, within(100.0));
         assertThat(paceAtRest(0, 17_000)).isCloseTo(20_000, within(100.0));
-        assertThat(paceAtRest(1, 100)).isEqualTo(4_000);
+        assertThat(paceAtRest(1, 50)).isEqualTo(4_000);
     }
 
     @Test
