@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
- * that leaves room for rounds that come late: where they are all the work, a loop may be 75% busy and a machine 50%, or 60% with one node. The less of its work
+ * that leaves room for rounds that come late: where they are all the work, a loop may be 75% busy and a machine 60%. The less of its work
  * they are, the busier it may be.
  *
  * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
@@ -54,8 +54,13 @@ final class BatchInterval {
     /** From here on a loop's room grows toward that. */
     private static final double LOOP_FILLS_FROM = 0.75;
 
-    /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
-    private static final double MACHINE_FULL_AT = 5.0 / 6;
+    /** A node's messages may take this part of a core, and so many times the price of the batches that it handles. */
+    private static final double CORES_FOR_MESSAGES = 0.3;
+
+    private static final int TIMES_THE_BATCHES = 3;
+
+    /** Up to here a longer tick adds nothing to the p99 of thin rounds, which wake every reader for a change or two. */
+    private static final long LONGEST_FOR_THIN_MICROS = 4_500;
 
     /** A full node skips rounds until they are one part in so many of its work. On a slow machine they cost several times their price. */
     private static final int LEAST_PART_IF_FULL = 64;
@@ -73,7 +78,7 @@ final class BatchInterval {
     private static final int LEAST_PART_OF_A_CORE = 8;
 
     /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
-    private static final long RESERVE_MICROS_A_REPLICA = 40;
+    private static final long RESERVE_MICROS_A_REPLICA = 32;
 
     /** The least tick for code that is not compiled yet. */
     private static final long COLD_MICROS = 14_000;
@@ -95,7 +100,7 @@ final class BatchInterval {
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
         double fullness = Math.max(0, Math.min(1, loopBusy) - LOOP_FILLS_FROM) / (1 - LOOP_FILLS_FROM);
         double loop = withRoom(loopBusy, ROOM_OF_A_LOOP + fullness * (MOST_ROOM - ROOM_OF_A_LOOP), roundsPart);
-        double machine = withRoom(coresBusy / MACHINE_FULL_AT, MOST_ROOM, roundsPart);
+        double machine = withRoom(coresBusy, MOST_ROOM, roundsPart);
         return Math.min(LONGEST_MICROS, tick * Math.max(loop, machine));
     }
 
@@ -142,9 +147,11 @@ final class BatchInterval {
         return Math.min(LONGEST_FOR_COMMITS_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
-    /** Returns how busy the cores of a node count as, if it has its machine to itself. Its few threads seldom want them at once, so it may fill them. */
-    static double busyIfAlone(double coresBusy) {
-        return MACHINE_FULL_AT * coresBusy;
+    /** Returns the tick at which a round's messages are worth their price, if batches take so many cores. */
+    static double worthwhile(int messages, double batchCores) {
+        return Math.min(
+                LONGEST_FOR_THIN_MICROS,
+                messages * MESSAGE_MICROS / (CORES_FOR_MESSAGES + TIMES_THE_BATCHES * batchCores));
     }
 
     /** Returns the least tick for a machine with so many replicas, however light the load. */

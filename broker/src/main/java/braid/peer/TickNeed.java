@@ -90,7 +90,8 @@ final class TickNeed {
         used = host.cpuTime();
         long ticks = Math.max(1, period / tick);
         long price = entries * BatchInterval.ENTRY_MICROS + batches * BatchInterval.BATCH_MICROS;
-        long round = price / ticks + links.takeMessagesInARound(ticks) * BatchInterval.MESSAGE_MICROS;
+        int messages = links.takeMessagesInARound(ticks);
+        long round = price / ticks + messages * BatchInterval.MESSAGE_MICROS;
         double loop = (double) (used.loopMicros() - before.loopMicros()) / period;
         boolean isIdle = used.loopMicros() > 0 && loop < IDLE_LOOP;
         boolean hasRounds = round >= BatchInterval.MESSAGE_MICROS && !isIdle;
@@ -103,13 +104,14 @@ final class TickNeed {
             // A shared machine is as full for all its nodes, so that is left to the tick.
             double own = nodesOfMachine > 1 ? loop : Math.max(loop, busy);
             pace = BatchInterval.pace(Math.max((double) tick, pace), own, forRounds / cores);
-            busy = nodesOfMachine > 1 ? busy : BatchInterval.busyIfAlone(busy);
             if (coldPeriodsLeft > 0) { // The compilers need as much again.
                 loop *= 2;
                 busy *= 2;
             }
-            average = BatchInterval.smoothed(
-                    average > 0 ? average : tick, BatchInterval.needed(tick, loop, busy, forRounds / cores), tick);
+            double needed = Math.max(
+                    BatchInterval.needed(tick, loop, busy, forRounds / cores),
+                    BatchInterval.worthwhile(messages, (double) batches * BatchInterval.BATCH_MICROS / period));
+            average = BatchInterval.smoothed(average > 0 ? average : tick, needed, tick);
         } else {
             average = 0;
             pace = 0;

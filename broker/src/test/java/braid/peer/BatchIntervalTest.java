@@ -56,15 +56,17 @@ class BatchIntervalTest {
     }
 
     @Test
-    void aMachineThatIsFullOfRoundsIsKeptHalfIdle() {
-        assertThat(needed(10_000, 0.1, 0.5, 1)).isCloseTo(10_000, within(1.0));
+    void manyReadersOfFewChangesGetALongerTick() {
+        assertThat(BatchInterval.worthwhile(100, 0.03)).isEqualTo(4_500);
+        assertThat(BatchInterval.worthwhile(100, 0.25)).isLessThan(2_500);
+        assertThat(BatchInterval.worthwhile(20, 0)).isLessThan(2_000);
     }
 
     @Test
-    void aNodeWithAMachineToItselfMayFillMoreOfItButNeverAll() {
-        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.6), 1)).isCloseTo(10_000, within(1.0));
-        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.8), 0.3)).isLessThan(10_000);
-        assertThat(next(10_000, (long) needed(10_000, 0.1, BatchInterval.busyIfAlone(0.98), 0.3)))
+    void aMachineIsFilledByThreeFifthsWithRoundsAndNeverWhole() {
+        assertThat(needed(10_000, 0.1, 0.6, 1)).isCloseTo(10_000, within(1.0));
+        assertThat(needed(10_000, 0.1, 0.8, 0.3)).isLessThan(10_000);
+        assertThat(next(10_000, (long) needed(10_000, 0.1, 0.98, 0.3)))
                 .isGreaterThan(10_000);
     }
 
@@ -144,8 +146,8 @@ class BatchIntervalTest {
         assertThat(wantedFor(new Median(1_000_000, 900_000), 1_000_000)).isEqualTo(20_000);
         assertThat(reserve(6, false)).isEqualTo(2_000);
         assertThat(reserve(6, true)).isEqualTo(14_000);
-        assertThat(reserve(3 * 48, false)).isEqualTo(6_000);
-        assertThat(reserve(3 * 96, false)).isEqualTo(12_000);
+        assertThat(reserve(3 * 48, false)).isEqualTo(5_000);
+        assertThat(reserve(3 * 96, false)).isEqualTo(9_500);
         assertThat(reserve(3 * 96, true)).isEqualTo(14_000);
         assertThat(reserve(3 * 960, false)).isEqualTo(40_000);
     }
