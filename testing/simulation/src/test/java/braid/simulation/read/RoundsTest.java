@@ -41,6 +41,11 @@ class RoundsTest extends Story {
         List<String> keys = IntStream.range(0, 6).mapToObj(this::keyOfStream).toList();
         List<SimReader> readers =
                 IntStream.range(0, 6).mapToObj(stream -> reader(stream).open()).toList();
+        network.intercept((from, to, envelope, wire) -> {
+            if (!envelope.message().getClass().getSimpleName().equals("ReadFullness")) { // So it cannot lend its shards.
+                wire.accept(envelope, 0);
+            }
+        });
         cluster.nodes.forEach(node -> node.host.charge(WorkPrices.USUAL, node.equals(slow) ? 4 : 0.5));
         write(keys, 5);
 
