@@ -16,8 +16,10 @@ import braid.simulation.WorkPrices;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import braid.testing.World;
+import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -55,8 +57,8 @@ final class Clients {
     private final Supplier<Second> present;
     private final List<String> fillers;
     private final Map<Write, Pending> pending = new HashMap<>();
+    private final Map<SimHost, BraidClient> writers = new LinkedHashMap<>();
     private double writesInAStep;
-    private final int writers;
 
     Clients(SimCluster cluster, Table table, Feed feed, Setting setting, Supplier<Second> present) {
         this.cluster = cluster;
@@ -64,12 +66,12 @@ final class Clients {
         this.table = table;
         this.feed = feed;
         this.present = present;
-        this.writers = setting.writers;
         this.fillers =
                 Stream.generate(() -> world.noise(VALUE_BYTES)).limit(997).toList();
-        for (int i = 0; i < writers; i++) {
+        for (int i = 0; i < setting.writers; i++) {
             SimHost host = newHost("writer");
             BraidClient client = cluster.client(host);
+            writers.put(host, client);
             world.schedule(world.random().nextLong(STEP_MICROS), () -> keepWriting(host, client));
         }
         for (int team = 0; team < TEAMS; team++) {
@@ -81,7 +83,17 @@ final class Clients {
     }
 
     void setRate(double writesASecond) {
-        writesInAStep = writesASecond * STEP_MICROS / 1e6 / writers;
+        writesInAStep = writesASecond * STEP_MICROS / 1e6 / writers.size();
+    }
+
+    /** Has each writer write once to each shard, within some time. */
+    void openAllSessions(long withinMicros) {
+        Map<Integer, String> keys = new HashMap<>();
+        for (int i = 0; keys.size() < table.shards(); i++) {
+            keys.putIfAbsent(table.foundingShardOf(table.partitionOf(Bytes.utf8("key" + i))), "key" + i);
+        }
+        writers.forEach((host, client) -> world.schedule(
+                world.random().nextLong(withinMicros), () -> keys.values().forEach(key -> write(host, client, key, ""))));
     }
 
     int unfinished() {
@@ -96,17 +108,17 @@ final class Clients {
         return host;
     }
 
+    /** A few keys are far busier than the rest. */
     private void keepWriting(SimHost host, BraidClient client) {
         for (int i = (int) (writesInAStep + world.random().nextDouble()); i > 0; i--) {
-            write(host, client);
+            String key = "key" + (int) (KEYS * Math.pow(world.random().nextDouble(), 3));
+            write(host, client, key, cluster.pick(fillers));
         }
         world.schedule(STEP_MICROS, () -> keepWriting(host, client));
     }
 
-    /** A few keys are far busier than the rest. */
-    private void write(SimHost host, BraidClient client) {
-        String key = "key" + (int) (KEYS * Math.pow(world.random().nextDouble(), 3));
-        Write write = cluster.history.send(host.name(), table, key, cluster.pick(fillers));
+    private void write(SimHost host, BraidClient client, String key, String filler) {
+        Write write = cluster.history.send(host.name(), table, key, filler);
         pending.put(write, new Pending(world.nowMicros(), present.get()));
         present.get().made++;
         present.get().unfinished++;

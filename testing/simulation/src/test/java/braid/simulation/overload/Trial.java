@@ -26,6 +26,7 @@ final class Trial {
     /** Prices rise over the first seconds, since opening all sessions at once is an overload of its own. */
     private static final int RISING_SECONDS = 3;
 
+    private static final long OPENING_MICROS = 14_000_000;
     private static final int SETTLING_SECONDS = 3;
     private static final int CALM_SECONDS = 3;
     private static final int MOST_SECONDS_TO_DRAIN = 60;
@@ -79,6 +80,12 @@ final class Trial {
     }
 
     private Outcome run() {
+        if (setting.isWide()) {
+            // Otherwise sessions would still be opened in the calm, and the founders would still have a link with every node.
+            clients.openAllSessions(OPENING_MICROS / 4);
+            world.runFor(OPENING_MICROS);
+            present = new Second(present.number);
+        }
         meter.fill(present);
         clients.setRate(setting.rate);
         for (int second = 0; second < RISING_SECONDS; second++) {
