@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class ByteWriter {
     public static final int MOST_VARINT_BYTES = 10;
 
-    private static final int KEPT_BYTES = 4 << 20;
+    /** A node's collector gives an array of 2 MiB or more whole regions of 4 MiB, and never moves it. */
+    private static final int KEPT_BYTES = (2 << 20) - 64;
 
     /** Below this, to copy bytes costs less than to list them. */
     private static final int SHARED_FROM_BYTES = 1 << 10;
@@ -60,7 +61,7 @@ public final class ByteWriter {
     /** Forgets the content, which spoils every earlier {@link #view()}. A very large array is let go. */
     public void clear() {
         if (array.length > KEPT_BYTES) {
-            array = new byte[KEPT_BYTES / 4];
+            array = new byte[KEPT_BYTES / 2];
         }
         size = 0;
         if (shared != null) {
@@ -229,7 +230,8 @@ public final class ByteWriter {
 
     private void reserve(int more) {
         if (array.length - size < more) {
-            array = Arrays.copyOf(array, Math.max(size + more, 2 * array.length));
+            int doubled = size + more <= KEPT_BYTES ? Math.min(2 * array.length, KEPT_BYTES) : 2 * array.length;
+            array = Arrays.copyOf(array, Math.max(size + more, doubled));
         }
     }
 }
