@@ -14,7 +14,7 @@ final class Setting {
               after=8       The seconds of load after it. A surge has 12.
               nodes=36      In three zones. The defaults of writers, rate and readers follow from it.
               seed=1
-              factor=10     By which every node's prices are multiplied, give or take a tenth. Over 96 nodes it is 7.
+              factor=10     By which every node's prices are multiplied, give or take a tenth. Over 96 nodes it is 7, over 480 8.
               tick=50       In ms, or 0 to leave it to the cluster.
               writers=N     rate=N (writes a second)     workers=N (of each of two teams)
               slow=3        How many hosts slow down.
@@ -61,7 +61,7 @@ final class Setting {
         secondsAfter = number("after", trouble == Trouble.SURGE ? 12 : 8);
         nodes = number("nodes", 36);
         seed = number("seed", 1);
-        factor = Double.parseDouble(take("factor", isWide() ? 7 : 10));
+        factor = Double.parseDouble(take("factor", !isWide() ? 10 : nodes <= 480 ? 7 : 8));
         tickMicros = 1000L * number("tick", 50);
         writers = number("writers", Math.min(nodes * 4 / 3, 192));
         rate = number("rate", Math.min(200 * nodes, 28_800));
