@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.DeletedRecords;
+import braid.catalog.Keeping;
 import braid.catalog.OffsetBases;
 import braid.catalog.RangeMove;
 import braid.catalog.RecoveredRanges;
@@ -43,6 +44,7 @@ import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.subscription.TimesAhead;
 import braid.shard.time.ShardDates;
 import braid.topic.broker.TopicProtocol.FindTimestamp;
 import java.time.Instant;
@@ -243,6 +245,8 @@ public final class Offsets {
                         request.position().stamp(),
                         first,
                         last)));
+            case UNEXPIRED_SINCE ->
+                startOfValuesOr(false, this::earliest).thenCompose(start -> requireNoneExpired(request.given(), start));
             case PAST_FORGOTTEN -> pastForgotten(request.given());
             case OFFSET -> within((first, last) -> near(Numbering.countAt(request.given(), gaps), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
@@ -466,7 +470,8 @@ public final class Offsets {
                                                 after,
                                                 Math.min(last.stamp(), range.until()),
                                                 millis,
-                                                firstStamp))
+                                                firstStamp,
+                                                isStrict && Keeping.hasAllFields(context.catalog())))
                                         .thenApply(Stamped::stamp);
                             }));
                 })
@@ -486,6 +491,25 @@ public final class Offsets {
                                 ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
                     }
                 });
+    }
+
+    /** Asks after the start was found, so that it hears of whatever lies before that. */
+    private CompletableFuture<Point> requireNoneExpired(long millis, Point start) {
+        ValueLog log = values;
+        return log == null || start.changes() == 0
+                ? completedFuture(start)
+                : trimmedThrough()
+                        .thenCompose(trimmed -> log.describe(trimmed, context.catalog()))
+                        .thenApply(facts -> {
+                            long last = facts.expiredThrough();
+                            if (last != Stamps.NONE && context.catalog().dates().millisOf(last) >= millis) {
+                                throw new BraidException(
+                                        ErrorCode.CURSOR_EXPIRED,
+                                        "Retention has removed records up to %s. Seek to the beginning, or to a later time."
+                                                .formatted(timeOf(last)));
+                            }
+                            return start;
+                        });
     }
 
     private CompletableFuture<Point> pastForgotten(long sinceMillis) {
@@ -511,6 +535,11 @@ public final class Offsets {
     public static CompletableFuture<Stamped> search(Shard shard, FindTimestamp request) {
         if (shard.closedStamp() < request.through()) {
             throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has a newer leader.", 10);
+        }
+        if (request.isStrict() && TimesAhead.reach(shard, request.partitions(), request.after(), request.millis())) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Retention has removed a record whose producer dated it at that time or later. Seek to the beginning, or to a later time.");
         }
         return shard.logs()
                 .firstStampReaching(
