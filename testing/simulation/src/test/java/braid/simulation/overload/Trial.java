@@ -122,12 +122,17 @@ final class Trial {
             case NONE -> () -> {};
             case CUT -> {
                 String zone = cluster.plan.zoneOf((int) setting.seed);
-                world.network()
-                        .splitOff(cluster.nodes.stream()
-                                .filter(node -> node.config.zone().equals(zone))
-                                .map(SimNode::name)
-                                .toList());
-                yield world.network()::heal;
+                List<String> lost = cluster.nodes.stream()
+                        .filter(node -> node.config.zone().equals(zone))
+                        .map(SimNode::name)
+                        .toList();
+                world.network().splitOff(lost);
+                yield () -> {
+                    world.network().heal();
+                    clients.hosts
+                            .subList(0, setting.stuckWriters)
+                            .forEach(writer -> lost.forEach(node -> world.network().cut(writer.name(), node)));
+                };
             }
             case SLOW -> {
                 List<SimNode> slow = new ArrayList<>(cluster.nodes);
