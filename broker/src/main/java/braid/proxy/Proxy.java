@@ -100,7 +100,10 @@ public final class Proxy {
         });
         dispatcher.on(Pass.class, (link, pass) -> accept(link, levelOf(link, pass.level()), pass.batches()));
         dispatcher.on(PassBatches.class, (link, pass) -> passOn(link, pass.batches()));
-        dispatcher.on(Written.class, (from, written) -> written.acks().forEach(ack -> onAnswer(from.node(), ack)));
+        dispatcher.on(Written.class, (from, written) -> {
+            written.acks().forEach(ack -> onAnswer(from.node(), ack));
+            written.newLeaders().forEach(senders::passOn);
+        });
         dispatcher.on(Resend.class, this::onResend);
         context.peers().onLost(this::onLost);
         context.counters().add("gateway_batches_total", () -> batchesForwarded);

@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.NewLeader;
 import braid.protocol.WriteProtocol.Written;
 import braid.wire.Message;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class Senders {
 
     private final NodeContext context;
     private final Pacer pacer;
+    private final LeaderNews news;
     private final Map<Link, Sender> byLink = new LinkedHashMap<>();
     private Long2ObjectHashMap<Session> bySession = new Long2ObjectHashMap<>();
     private Long2ObjectHashMap<Session> byOlderSession = new Long2ObjectHashMap<>();
@@ -40,6 +42,7 @@ final class Senders {
         /** The highest level at which it has sent. */
         int level;
 
+        long newsTold;
         List<Ack> answers = new ArrayList<>();
 
         Sender(Link link) {
@@ -61,6 +64,7 @@ final class Senders {
 
     Senders(NodeContext context) {
         this.context = context;
+        this.news = new LeaderNews(context.loop());
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::flush);
         context.loop().every(FORGET_SESSIONS_MICROS, () -> {
             byOlderSession = bySession;
@@ -96,7 +100,14 @@ final class Senders {
         return new FirstCopies(firstCopies, bytes);
     }
 
+    void passOn(NewLeader leader) {
+        news.onTime(leader.shard(), leader.time(), true);
+    }
+
     void answer(Ack ack) {
+        if (ack.time() != null) {
+            news.onTime(ack.shard(), ack.time(), false);
+        }
         long key = key(ack.session(), ack.shard());
         Session session = bySession.get(key);
         session = session != null ? session : byOlderSession.get(key);
@@ -134,9 +145,18 @@ final class Senders {
             List<Ack> answers = sender.answers;
             sender.answers = new ArrayList<>(answers.size());
             if (sender.link.isWritable()) { // One that does not read its answers will send again, and be answered then.
-                sender.link.send(new Written(answers, (int) context.tickMicros()));
+                sender.link.send(new Written(answers, (int) context.tickMicros(), takeNewsFor(sender)));
             }
         }
+    }
+
+    private List<NewLeader> takeNewsFor(Sender sender) {
+        List<NewLeader> untold = news.since(sender.newsTold, sender.level == WRITERS_LEVEL);
+        sender.newsTold = news.count();
+        boolean isUnderstood = !untold.isEmpty()
+                && context.peers().links().hello().clusterVersion() >= 9
+                && Objects.requireNonNull(sender.link.remote()).version() >= 9;
+        return isUnderstood ? untold : List.of();
     }
 
     private static long key(long session, int shard) {

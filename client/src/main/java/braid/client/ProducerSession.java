@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
 import braid.protocol.Deadlines;
+import braid.protocol.LeaderTime;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -381,6 +382,13 @@ final class ProducerSession {
             bytes += next.changes.length();
         }
         windowWasFull = !window.hasRoom(bytes);
+    }
+
+    /** With batches in flight it waits to be refused, which also tells it to forget what an earlier leader has said of them. */
+    void onNewLeader(LeaderTime time) {
+        if (inFlight.isEmpty()) {
+            deadlines.onNewLeader(time);
+        }
     }
 
     void onAck(Link from, Ack ack) {

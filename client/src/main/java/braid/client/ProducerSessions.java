@@ -12,6 +12,7 @@ import braid.model.Stamps;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.NewLeader;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
@@ -299,6 +300,12 @@ final class ProducerSessions implements EndedSessions.Successors {
             ProducerSession session = byShard.get(ack.shard());
             if (session != null) {
                 session.onAck(from, ack);
+            }
+        }
+        for (NewLeader leader : written.newLeaders()) {
+            ProducerSession session = byShard.get(leader.shard());
+            if (session != null) {
+                session.onNewLeader(leader.time());
             }
         }
         if (written.acks().stream()

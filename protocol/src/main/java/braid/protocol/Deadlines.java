@@ -78,6 +78,13 @@ public final class Deadlines {
         learn(told, sentAt);
     }
 
+    /** Hears a time that the leader has told somebody else. It has passed, so the reckoning still errs early. */
+    public void onNewLeader(LeaderTime told) {
+        if (told.tenure() != tenure) {
+            learn(told, loop.nowMicros());
+        }
+    }
+
     /** Hears that a copy is still travelling after so long, on a way that works. The next must not be late too. */
     public void onSlowWay(long travelledMicros) {
         lifeMicros = Math.max(lifeMicros, Math.min(2 * travelledMicros, LONGEST_LIFE_MICROS));

@@ -16,6 +16,7 @@ import braid.wire.Fields;
 import braid.wire.MalformedException;
 import braid.wire.Message;
 import braid.wire.Records;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.time.Instant;
@@ -376,13 +377,21 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * Answers batches.
      *
      * @param tickMicros the present tick, so that a busy writer follows a change within a round; or 0
+     * @param newLeaders of any shards, so that the next batches for those need not be refused for their deadlines
      */
     @Tag(15)
-    public record Written(List<Ack> acks, int tickMicros) implements Message {
+    public record Written(List<Ack> acks, int tickMicros, @Since(9) List<NewLeader> newLeaders) implements Message {
+        public Written(List<Ack> acks, int tickMicros) {
+            this(acks, tickMicros, List.of());
+        }
+
         public Written(List<Ack> acks) {
             this(acks, 0);
         }
     }
+
+    /** A time that a shard's leader has just told, in a tenure that was new to the proxy. */
+    public record NewLeader(int shard, LeaderTime time) {}
 
     /**
      * The outcome of one batch.
