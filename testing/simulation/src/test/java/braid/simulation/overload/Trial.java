@@ -26,10 +26,11 @@ final class Trial {
     /** Prices rise over the first seconds, since opening all sessions at once is an overload of its own. */
     private static final int RISING_SECONDS = 3;
 
-    private static final long OPENING_MICROS = 14_000_000;
+    private static final long OPENING_MICROS = 18_000_000;
     private static final int SETTLING_SECONDS = 3;
     private static final int CALM_SECONDS = 3;
     private static final int MOST_SECONDS_TO_DRAIN = 60;
+    private static final int MOST_SECONDS_UNPRINTED = 5;
 
     private final Setting setting;
     private final World world;
@@ -178,6 +179,10 @@ final class Trial {
             for (; printed < seconds.size() && seconds.get(printed).unfinished == 0; printed++) {
                 seconds.get(printed).close();
                 System.out.println(seconds.get(printed));
+            }
+            if (seconds.size() - printed > MOST_SECONDS_UNPRINTED) {
+                Second oldest = seconds.get(printed);
+                System.err.println(seconds.get(seconds.size() - 1) + "  (so far: " + oldest.unfinished + " writes of second " + oldest.number + " still wait)");
             }
         }
         return List.copyOf(seconds.subList(seconds.size() - count, seconds.size()));
