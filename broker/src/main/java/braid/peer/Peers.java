@@ -137,6 +137,13 @@ public final class Peers {
         return peer != null && loop.nowMicros() - peer.awayAt < micros;
     }
 
+    /** Returns whether a call to a node is open, or anybody has lately asked for the link. It dials nothing. */
+    boolean isInUse(int node, long withinMicros) {
+        Peer peer = peers.get(node);
+        return peer != null
+                && (loop.nowMicros() - peer.usedAt < withinMicros || (peer.link != null && peer.link.hasCalls()));
+    }
+
     /** Sends a message, which may be lost. */
     public void send(int node, Message message) {
         Link link = to(node);

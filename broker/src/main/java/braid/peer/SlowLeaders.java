@@ -19,6 +19,7 @@ import java.util.TreeMap;
  */
 final class SlowLeaders {
     private static final long PATIENCE_MICROS = 100_000;
+    private static final long IN_USE_MICROS = 2_000_000;
 
     private final Loop loop;
     private final Catalog catalog;
@@ -57,10 +58,13 @@ final class SlowLeaders {
         }
     }
 
-    /** A node that has a replica itself hears of its leaders from that. */
+    /**
+     * A node that has a replica itself hears of its leaders from that. A guess that nobody needs is left alone, since all nodes have
+     * one for the catalog, and would dial the same replica at once.
+     */
     private void check(int shard, int guess) {
         List<Integer> replicas = catalog.replicasOf(shard);
-        if (catalog.isAvoided(guess) && !replicas.contains(self)) {
+        if (catalog.isAvoided(guess) && !replicas.contains(self) && peers.isInUse(guess, IN_USE_MICROS)) {
             replicas.stream()
                     .filter(node -> !catalog.isAvoided(node) && peers.isReachable(node))
                     .findFirst()
