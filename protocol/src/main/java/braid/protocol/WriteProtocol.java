@@ -380,7 +380,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param newLeaders of any shards, so that the next batches for those need not be refused for their deadlines
      */
     @Tag(15)
-    public record Written(List<Ack> acks, int tickMicros, @Since(9) List<NewLeader> newLeaders) implements Message {
+    public record Written(
+            List<Ack> acks, int tickMicros, @Since(9) List<NewLeader> newLeaders) implements Message {
         public Written(List<Ack> acks, int tickMicros) {
             this(acks, tickMicros, List.of());
         }

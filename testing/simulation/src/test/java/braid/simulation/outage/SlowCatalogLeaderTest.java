@@ -21,6 +21,7 @@ class SlowCatalogLeaderTest extends Story {
         pass(3);
 
         assertThat(node(119).node().context().catalog().isAvoided(leader.id())).isTrue();
-        assertThat(sum(node -> node.host.sent().dials()) - before).isLessThan(60); // The top of the tree changes its parents.
+        assertThat(sum(node -> node.host.sent().dials()) - before)
+                .isLessThan(60); // The top of the tree changes its parents.
     }
 }

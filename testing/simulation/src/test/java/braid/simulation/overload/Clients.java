@@ -93,7 +93,8 @@ final class Clients {
             keys.putIfAbsent(table.foundingShardOf(table.partitionOf(Bytes.utf8("key" + i))), "key" + i);
         }
         writers.forEach((host, client) -> world.schedule(
-                world.random().nextLong(withinMicros), () -> keys.values().forEach(key -> write(host, client, key, ""))));
+                world.random().nextLong(withinMicros),
+                () -> keys.values().forEach(key -> write(host, client, key, ""))));
     }
 
     int unfinished() {

@@ -82,7 +82,8 @@ final class Trial {
 
     private Outcome run() {
         if (setting.isWide()) {
-            // Otherwise sessions would still be opened in the calm, and the founders would still have a link with every node.
+            // Otherwise sessions would still be opened in the calm, and the founders would still have a link with every
+            // node.
             clients.openAllSessions(OPENING_MICROS / 4);
             world.runFor(OPENING_MICROS);
             present = new Second(present.number);
@@ -132,7 +133,8 @@ final class Trial {
                     world.network().heal();
                     clients.hosts
                             .subList(0, setting.stuckWriters)
-                            .forEach(writer -> lost.forEach(node -> world.network().cut(writer.name(), node)));
+                            .forEach(writer ->
+                                    lost.forEach(node -> world.network().cut(writer.name(), node)));
                 };
             }
             case SLOW -> {
@@ -182,7 +184,8 @@ final class Trial {
             }
             if (seconds.size() - printed > MOST_SECONDS_UNPRINTED) {
                 Second oldest = seconds.get(printed);
-                System.err.println(seconds.get(seconds.size() - 1) + "  (so far: " + oldest.unfinished + " writes of second " + oldest.number + " still wait)");
+                System.err.println(seconds.get(seconds.size() - 1) + "  (so far: " + oldest.unfinished
+                        + " writes of second " + oldest.number + " still wait)");
             }
         }
         return List.copyOf(seconds.subList(seconds.size() - count, seconds.size()));

@@ -25,7 +25,8 @@ class NewLeadersTest extends Story {
     @ValueSource(ints = {32, 2})
     void aWriterThatIsBusyElsewhereIsNotRefusedByANewLeader(int fanOut) {
         start(new Plan(12, 4, Policy.DEFAULT, SMALL.withFanOut(fanOut)), 40, 1);
-        List<SimWriter> others = Stream.generate(() -> new SimWriter(cluster)).limit(12).toList();
+        List<SimWriter> others =
+                Stream.generate(() -> new SimWriter(cluster)).limit(12).toList();
         String key = keyIn(0);
         String elsewhere = keyIn(3);
         save(key);
@@ -63,7 +64,9 @@ class NewLeadersTest extends Story {
                 return;
             }
             if (from.equals(writer.host.name()) && envelope.message() instanceof Write write) {
-                write.batches().forEach(batch -> tenures.add(batch.deadline() == null ? 0 : batch.deadline().tenure()));
+                write.batches()
+                        .forEach(batch -> tenures.add(
+                                batch.deadline() == null ? 0 : batch.deadline().tenure()));
             }
             wire.accept(envelope, 0);
         });
