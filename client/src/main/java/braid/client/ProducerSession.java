@@ -38,9 +38,6 @@ final class ProducerSession {
     /** Longer than a change of leader takes. */
     private static final long PATIENCE_MICROS = 2_000_000;
 
-    /** A proxy that has saved a batch this lately works, and a silence is the shard's own. */
-    private static final long LATELY_MICROS = 400_000;
-
     /** A proxy that is cut off finds that out only after a longer silence than this. */
     private static final long JUST_NOW_MICROS = 100_000;
 
@@ -420,6 +417,7 @@ final class ProducerSession {
             InFlight saved = inFlight.remove();
             reached = answer.point();
             moved = false;
+            way.onSaved();
             onProgress();
             lastWaitMicros = savedAt - saved.firstSentAt;
             window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
@@ -488,7 +486,7 @@ final class ProducerSession {
             way.keep(link);
             return;
         }
-        boolean servesOthers = now - way.savedAt() < LATELY_MICROS;
+        boolean servesOthers = now - way.savedAt() < stallMicros();
         if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
             return;
         }
@@ -655,7 +653,6 @@ final class ProducerSession {
         refusedSince = NOT_REFUSED;
         savedOnASpare = way != home;
         retries = 0;
-        way.onSaved();
     }
 
     /** Hears that the proxy cannot reach the shard, and returns whether the next copy goes to another. */
