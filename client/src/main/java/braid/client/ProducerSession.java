@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
 import braid.protocol.Deadlines;
+import braid.protocol.LeaderTime;
 import braid.protocol.NamedWriterProtocol.Span;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -36,9 +37,6 @@ final class ProducerSession {
     private static final long STALL_MICROS = 800_000;
     /** Longer than a change of leader takes. */
     private static final long PATIENCE_MICROS = 2_000_000;
-
-    /** A proxy that has saved a batch this lately works, and a silence is the shard's own. */
-    private static final long LATELY_MICROS = 400_000;
 
     /** A proxy that is cut off finds that out only after a longer silence than this. */
     private static final long JUST_NOW_MICROS = 100_000;
@@ -383,6 +381,13 @@ final class ProducerSession {
         windowWasFull = !window.hasRoom(bytes);
     }
 
+    /** With batches in flight it waits to be refused, which also tells it to forget what an earlier leader has said of them. */
+    void onNewLeader(LeaderTime time) {
+        if (inFlight.isEmpty()) {
+            deadlines.onNewLeader(time);
+        }
+    }
+
     void onAck(Link from, Ack ack) {
         if (ack.session() == id && !inFlight.isEmpty()) {
             // The answer may be to any copy. Taken for the last one's, it would cut short the life that a slow way
@@ -412,6 +417,7 @@ final class ProducerSession {
             InFlight saved = inFlight.remove();
             reached = answer.point();
             moved = false;
+            way.onSaved();
             onProgress();
             lastWaitMicros = savedAt - saved.firstSentAt;
             window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
@@ -480,7 +486,7 @@ final class ProducerSession {
             way.keep(link);
             return;
         }
-        boolean servesOthers = now - way.savedAt() < LATELY_MICROS;
+        boolean servesOthers = now - way.savedAt() < stallMicros();
         if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
             return;
         }
@@ -647,7 +653,6 @@ final class ProducerSession {
         refusedSince = NOT_REFUSED;
         savedOnASpare = way != home;
         retries = 0;
-        way.onSaved();
     }
 
     /** Hears that the proxy cannot reach the shard, and returns whether the next copy goes to another. */
