@@ -1,10 +1,8 @@
 package braid.peer;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import braid.link.LinkProtocol.Load;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
@@ -24,11 +22,11 @@ final class BatchInterval {
 
     private static final long LONGEST_MICROS = 40_000;
 
-    /** No commit, however slow, asks for more. */
-    private static final long LONGEST_FOR_COMMITS_MICROS = 20_000;
+    /** Only nodes that are full, or that share a machine, ask for more. Elsewhere a longer tick saves too little. */
+    static final long LONGEST_FOR_ROOM_MICROS = 20_000;
 
     /** Of so many busy nodes with one role, one may need more than the tick. */
-    private static final int NODES_FOR_A_SLOW_ONE = 5;
+    private static final int NODES_FOR_A_SLOW_ONE = 4;
 
     /** A node that needs more ticks than this gets too many messages, however few it sends. */
     private static final int MOST_TICKS_IN_A_PACE = 4;
@@ -108,32 +106,35 @@ final class BatchInterval {
         return busy * Math.min(1 + room * Math.min(1, roundsPart), LEAST_PART_OF_WORK * roundsPart);
     }
 
-    /** Returns the next pace of a node that was so busy at the present one. It counts once it {@linkplain #isLonger is longer} than the tick.
-     * What is over the {@linkplain #atMostTheLongest longest} only serves to lengthen the tick. */
+    /** Returns the next pace of a node that was so busy at the present one. It counts once it {@linkplain #isLonger is longer} than the tick. */
     static double pace(double present, double busy, double roundsPart) {
         double load = busy * Math.min(1 / FULL_AT, LEAST_PART_IF_FULL * roundsPart);
-        return Math.min(MOST_TICKS_IN_A_PACE * LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
+        return Math.min(LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
     }
 
     /**
-     * Returns the tick for some nodes and branches: the longest that any needs, but for the neediest few nodes of each role. If the roles
-     * were counted together, all proxies could be among those few.
+     * Returns the tick for some nodes and branches: the longest that any needs, but for the neediest of each role. Of proxies those are
+     * half, since they are few, and more of them are the cure.
      */
     static long common(List<Load> loads) {
-        LongStream leasts =
-                loads.stream().mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE));
-        LongStream ofRoles = loads.stream()
-                .filter(load -> !isOfBranch(load) && load.tickMicros() > 0)
-                .collect(groupingBy(load -> load.leaders() > 0 ? 0 : load.proxyMicros() > 0 ? 1 : 2))
-                .values()
-                .stream()
-                .mapToLong(BatchInterval::neededByMost);
-        return atMostTheLongest(LongStream.concat(leasts, ofRoles).max().orElse(0));
+        long least = loads.stream()
+                .mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE))
+                .max()
+                .orElse(0);
+        long leaders = neededByMost(loads, load -> load.leaders() == 1, NODES_FOR_A_SLOW_ONE);
+        long proxies = neededByMost(loads, load -> load.leaders() == 0 && load.proxyMicros() > 0, 2);
+        long others = neededByMost(loads, load -> load.leaders() == 0 && load.proxyMicros() == 0, NODES_FOR_A_SLOW_ONE);
+        return Math.max(Math.max(least, leaders), Math.max(proxies, others));
     }
 
-    private static long neededByMost(List<Load> nodes) {
-        long[] needs = nodes.stream().mapToLong(Load::tickMicros).sorted().toArray();
-        return needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE];
+    private static long neededByMost(List<Load> loads, Predicate<Load> role, int nodesForASlowOne) {
+        long[] needs = loads.stream()
+                .filter(role)
+                .mapToLong(Load::tickMicros)
+                .filter(need -> need > 0)
+                .sorted()
+                .toArray();
+        return needs.length == 0 ? 0 : needs[needs.length - 1 - needs.length / nodesForASlowOne];
     }
 
     /** A branch's head has left out its slow nodes already. */
@@ -144,7 +145,7 @@ final class BatchInterval {
     /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */
     static double wantedFor(CommitTimes.Median commit, long roundMicros) {
         long forDelay = Math.min(DELAYS_IN_A_TICK * commit.delayMicros(), LEAST_PART_OF_A_CORE * roundMicros);
-        return Math.min(LONGEST_FOR_COMMITS_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
+        return Math.min(LONGEST_FOR_ROOM_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
     /** Returns the tick at which a round's messages are worth their price, if batches take so many cores. */
@@ -174,10 +175,6 @@ final class BatchInterval {
         boolean differs = isLonger(needed, present) || needed < present - present / 5;
         long suiting = inSteps((double) needed);
         return differs || suiting >= LONGEST_MICROS ? suiting : present;
-    }
-
-    static long atMostTheLongest(long micros) {
-        return Math.min(LONGEST_MICROS, micros);
     }
 
     static boolean isLonger(long micros, long tick) {

@@ -63,7 +63,7 @@ public final class RoundMeter {
 
     /** Returns how far apart this node's own rounds are. It is longer than the tick only while the node is full. */
     public long paceMicros() {
-        return isFull() ? Math.max(tickMicros(), BatchInterval.atMostTheLongest(need.paceMicros())) : tickMicros();
+        return isFull() ? need.paceMicros() : tickMicros();
     }
 
     /** Returns whether this node has too much to do to keep to the tick. */

@@ -6,6 +6,7 @@ import braid.host.Host.CpuTime;
 import braid.host.Host.MachineLoad;
 import braid.link.LinkProtocol.Load;
 import braid.link.Links;
+import org.jspecify.annotations.Nullable;
 
 /** Measures this node's work, and works out which tick it needs, and its own pace, by the rule of {@link BatchInterval}. */
 final class TickNeed {
@@ -100,10 +101,14 @@ final class TickNeed {
             double perCore = (double) (used.perCoreMicros() - before.perCoreMicros()) / period;
             loop = used.loopMicros() > 0 ? loop : forRounds; // Where no time is measured, the price stands for it.
             double cores = Math.max(loop, perCore * host.cores());
-            double busy = coresBusy(perCore, cores);
+            MachineLoad machine = host.machineLoad();
+            double busy = Math.max(perCore, machineBusy(machine, cores));
+            boolean isAlone = nodesOfMachine == 1;
             // A shared machine is as full for all its nodes, so that is left to the tick.
-            double own = nodesOfMachine > 1 ? loop : Math.max(loop, busy);
-            pace = BatchInterval.pace(Math.max((double) tick, pace), own, forRounds / cores);
+            double withheld = isAlone && machine != null ? Math.max(0, machine.withheldCores()) / machine.cores() : 0;
+            double full = isAlone ? Math.max(loop, Math.max(busy, perCore + withheld)) : loop;
+            pace = BatchInterval.pace(Math.max((double) tick, pace), full, forRounds / cores);
+            busy = Math.max(perCore, busy - withheld); // What one host withholds concerns only its node.
             if (coldPeriodsLeft > 0) { // The compilers need as much again.
                 loop *= 2;
                 busy *= 2;
@@ -111,6 +116,7 @@ final class TickNeed {
             double needed = Math.max(
                     BatchInterval.needed(tick, loop, busy, forRounds / cores),
                     BatchInterval.worthwhile(messages, (double) batches * BatchInterval.BATCH_MICROS / period));
+            needed = isAlone ? Math.min(needed, (double) BatchInterval.LONGEST_FOR_ROOM_MICROS) : needed;
             average = BatchInterval.smoothed(average > 0 ? average : tick, needed, tick);
         } else {
             average = 0;
@@ -127,14 +133,8 @@ final class TickNeed {
     }
 
     /** No tick relieves a machine of other programs. So it counts only as far as all nodes, and clients as busy as they, could fill it. */
-    private double coresBusy(double perCore, double ownCores) {
-        MachineLoad machine = host.machineLoad();
-        if (machine == null) {
-            return perCore;
-        }
-        double busy = Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
-        double withheld = Math.max(0, machine.withheldCores()) / machine.cores();
-        return Math.max(nodesOfMachine > 1 ? perCore : perCore + withheld, busy);
+    private double machineBusy(@Nullable MachineLoad machine, double ownCores) {
+        return machine == null ? 0 : Math.min(machine.busyCores(), 2 * catalog.nodes() * ownCores) / machine.cores();
     }
 
     /** Returns how many nodes have this one's host name. */

@@ -111,12 +111,12 @@ class BatchIntervalTest {
     }
 
     @Test
-    void theNeediestFifthOfTheLeadersDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
+    void theNeediestQuarterOfTheLeadersDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
         assertThat(common(2, 1, 12_000)).isEqualTo(12_000);
-        assertThat(common(13, 3, 12_000)).isEqualTo(4_000);
-        assertThat(common(12, 4, 12_000)).isEqualTo(12_000);
+        assertThat(common(12, 4, 12_000)).isEqualTo(4_000);
+        assertThat(common(11, 5, 12_000)).isEqualTo(12_000);
         assertThat(common(15, 1, 40_000)).isEqualTo(10_000);
-        assertThat(common(15, 1, (long) paceAtRest(1, 5_000))).isEqualTo(40_000);
+        assertThat(common(15, 1, (long) paceAtRest(1, 5_000))).isEqualTo(10_000);
     }
 
     @Test
@@ -128,6 +128,8 @@ class BatchIntervalTest {
         loads.addAll(Collections.nCopies(45, new Load(4_000, 0, 0, 0)));
         loads.add(new Load(7_000, 100, 0, 0));
         assertThat(BatchInterval.common(loads)).isEqualTo(7_000);
+        loads.add(new Load(20_000, 100, 0, 0));
+        assertThat(BatchInterval.common(loads)).as("half of the proxies").isEqualTo(7_000);
         loads.add(new Load(9_000, 0, 24, 0));
         assertThat(BatchInterval.common(loads)).isEqualTo(9_000);
     }
