@@ -66,8 +66,7 @@ class BatchIntervalTest {
     void aMachineIsFilledByThreeFifthsWithRoundsAndNeverWhole() {
         assertThat(needed(10_000, 0.1, 0.6, 1)).isCloseTo(10_000, within(1.0));
         assertThat(needed(10_000, 0.1, 0.8, 0.3)).isLessThan(10_000);
-        assertThat(next(10_000, (long) needed(10_000, 0.1, 0.98, 0.3)))
-                .isGreaterThan(10_000);
+        assertThat(next(10_000, (long) needed(10_000, 0.1, 0.98, 0.3))).isGreaterThan(10_000);
     }
 
     @Test

@@ -42,7 +42,10 @@ class RoundsTest extends Story {
         List<SimReader> readers =
                 IntStream.range(0, 6).mapToObj(stream -> reader(stream).open()).toList();
         network.intercept((from, to, envelope, wire) -> {
-            if (!envelope.message().getClass().getSimpleName().equals("ReadFullness")) { // So it cannot lend its shards.
+            if (!envelope.message()
+                    .getClass()
+                    .getSimpleName()
+                    .equals("ReadFullness")) { // So it cannot lend its shards.
                 wire.accept(envelope, 0);
             }
         });
