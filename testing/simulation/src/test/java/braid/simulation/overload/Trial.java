@@ -26,9 +26,11 @@ final class Trial {
     /** Prices rise over the first seconds, since opening all sessions at once is an overload of its own. */
     private static final int RISING_SECONDS = 3;
 
+    private static final long OPENING_MICROS = 18_000_000;
     private static final int SETTLING_SECONDS = 3;
     private static final int CALM_SECONDS = 3;
     private static final int MOST_SECONDS_TO_DRAIN = 60;
+    private static final int MOST_SECONDS_UNPRINTED = 5;
 
     private final Setting setting;
     private final World world;
@@ -79,6 +81,13 @@ final class Trial {
     }
 
     private Outcome run() {
+        if (setting.isWide()) {
+            // Otherwise sessions would still be opened in the calm, and the founders would still have a link with every
+            // node.
+            clients.openAllSessions(OPENING_MICROS / 4);
+            world.runFor(OPENING_MICROS);
+            present = new Second(present.number);
+        }
         meter.fill(present);
         clients.setRate(setting.rate);
         for (int second = 0; second < RISING_SECONDS; second++) {
@@ -115,12 +124,18 @@ final class Trial {
             case NONE -> () -> {};
             case CUT -> {
                 String zone = cluster.plan.zoneOf((int) setting.seed);
-                world.network()
-                        .splitOff(cluster.nodes.stream()
-                                .filter(node -> node.config.zone().equals(zone))
-                                .map(SimNode::name)
-                                .toList());
-                yield world.network()::heal;
+                List<String> lost = cluster.nodes.stream()
+                        .filter(node -> node.config.zone().equals(zone))
+                        .map(SimNode::name)
+                        .toList();
+                world.network().splitOff(lost);
+                yield () -> {
+                    world.network().heal();
+                    clients.hosts
+                            .subList(0, setting.stuckWriters)
+                            .forEach(writer ->
+                                    lost.forEach(node -> world.network().cut(writer.name(), node)));
+                };
             }
             case SLOW -> {
                 List<SimNode> slow = new ArrayList<>(cluster.nodes);
@@ -166,6 +181,11 @@ final class Trial {
             for (; printed < seconds.size() && seconds.get(printed).unfinished == 0; printed++) {
                 seconds.get(printed).close();
                 System.out.println(seconds.get(printed));
+            }
+            if (seconds.size() - printed > MOST_SECONDS_UNPRINTED) {
+                Second oldest = seconds.get(printed);
+                System.err.println(seconds.get(seconds.size() - 1) + "  (so far: " + oldest.unfinished
+                        + " writes of second " + oldest.number + " still wait)");
             }
         }
         return List.copyOf(seconds.subList(seconds.size() - count, seconds.size()));
