@@ -161,7 +161,13 @@ public final class Page {
         // An outsize one would take three more copies, and no longer be small while it waits for slow readers.
         for (int i = 0; i < pieces.size(); i++) {
             if (pieces.get(i).isSlowToExpand() && !isOutsize()) {
-                return new Page(from, to, handOff, dates, lineage, pieces.stream().map(Piece::quickToExpand).toList());
+                return new Page(
+                        from,
+                        to,
+                        handOff,
+                        dates,
+                        lineage,
+                        pieces.stream().map(Piece::quickToExpand).toList());
             }
         }
         return this;

@@ -250,10 +250,10 @@ public record Piece(
     }
 
     boolean isSlowToExpand() {
- return packing == 1 + Codec.ZSTD.number();
- }
+        return packing == 1 + Codec.ZSTD.number();
+    }
 
- public Piece withBody(Bytes other) {
+    public Piece withBody(Bytes other) {
         return with(packing, other);
     }
 

@@ -26,7 +26,7 @@ public enum Codec {
     },
 
     LZ4(1) {
- @Override
+        @Override
         int compress(Bytes raw, byte[] into) {
             return Lz4.FACTORY.fastCompressor().compress(raw.array(), raw.offset(), raw.length(), into, 0, into.length);
         }
@@ -72,11 +72,11 @@ public enum Codec {
 
     private final int number;
 
- Codec(int number) {
- this.number = number;
- }
+    Codec(int number) {
+        this.number = number;
+    }
 
- public static Codec of(int number) {
+    public static Codec of(int number) {
         if (number < 0 || number >= BY_NUMBER.size()) {
             throw new MalformedException("There is no codec " + number);
         }

@@ -35,8 +35,8 @@ record Frame(int kind, Bytes payload) {
         CRC32C crc = new CRC32C();
         crc.update(out.view().array(), 4, OVERHEAD - 4);
         for (Bytes part : payload) {
- crc.update(part.array(), part.offset(), part.length());
- }
+            crc.update(part.array(), part.offset(), part.length());
+        }
         out.setFixed(0, crc.getValue() ^ salt, 4);
         return out.view();
     }

@@ -2,10 +2,6 @@ package braid.replication;
 
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Decides how long a sync should wait for more entries. Under load, leaders propose on the same tick of the clock, so
