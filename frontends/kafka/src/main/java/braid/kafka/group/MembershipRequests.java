@@ -183,7 +183,7 @@ public final class MembershipRequests {
                                         .toList()))
                 .orElse(0L);
         call.connection().idleUntil = until;
-        return until == 0 ? answer : answer.setAssignment(new byte[0]);
+        return until == 0 ? answer : answer.setAssignment(ConsumerMetadata.assignmentOf(List.of()).copy());
     }
 
     public static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {

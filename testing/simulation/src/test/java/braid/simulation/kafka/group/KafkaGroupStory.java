@@ -1,5 +1,6 @@
 package braid.simulation.kafka.group;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.group.GroupRouter;
@@ -97,7 +98,7 @@ abstract class KafkaGroupStory extends Story {
                         .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(both))));
         SyncGroupResponseData synced = call(sync, 3, SyncGroupResponseData.class);
         assertThat(synced.errorCode()).isZero();
-        hasPartitions = synced.assignment().length > 0;
+        hasPartitions = !ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment())).partitions().isEmpty();
     }
 
     /** Its successor is the first to be given the added topic. */
