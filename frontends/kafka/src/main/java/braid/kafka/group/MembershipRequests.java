@@ -183,7 +183,9 @@ public final class MembershipRequests {
                                         .toList()))
                 .orElse(0L);
         call.connection().idleUntil = until;
-        return until == 0 ? answer : answer.setAssignment(ConsumerMetadata.assignmentOf(List.of()).copy());
+        return until == 0
+                ? answer
+                : answer.setAssignment(ConsumerMetadata.assignmentOf(List.of()).copy());
     }
 
     public static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {

@@ -1,6 +1,5 @@
 package braid.simulation.kafka.group;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.group.GroupRouter;
@@ -9,6 +8,7 @@ import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.simulation.SimKafkaClient;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,7 +98,9 @@ abstract class KafkaGroupStory extends Story {
                         .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(both))));
         SyncGroupResponseData synced = call(sync, 3, SyncGroupResponseData.class);
         assertThat(synced.errorCode()).isZero();
-        hasPartitions = !ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment())).partitions().isEmpty();
+        hasPartitions = !ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment()))
+                .partitions()
+                .isEmpty();
     }
 
     /** Its successor is the first to be given the added topic. */
