@@ -17,6 +17,7 @@ final class Setting {
               factor=10     By which every node's prices are multiplied, give or take a tenth. Over 96 nodes it is 7, over 480 8.
               tick=50       In ms, or 0 to leave it to the cluster.
               writers=N     rate=N (writes a second)     workers=N (of each of two teams)
+              withheld=0    How many hosts lack 10 to 40% of their core all the time, as shared machines do.
               stuck=0       How many writers stay cut off from the zone after its return.
               slow=3        How many hosts slow down.
               by=8          How many times slower they get, or how many times the load rises.
@@ -43,6 +44,7 @@ final class Setting {
     final int rate;
     final int workers;
     final int slowHosts;
+    final int withheldHosts;
     final int stuckWriters;
     final double by;
     final boolean printsTypes;
@@ -69,6 +71,7 @@ final class Setting {
         rate = number("rate", Math.min(200 * nodes, 28_800));
         workers = number("workers", Math.max(1, Math.min(nodes / 9, 48)));
         slowHosts = number("slow", Math.max(1, nodes / 12));
+        withheldHosts = number("withheld", 0);
         stuckWriters = number("stuck", 0);
         by = Double.parseDouble(take("by", 8));
         printsTypes = Boolean.parseBoolean(take("types", false));

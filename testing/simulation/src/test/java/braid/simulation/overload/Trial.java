@@ -50,6 +50,11 @@ final class Trial {
         this.factors = world.random()
                 .doubles(setting.nodes, 0.9 * setting.factor, Math.nextUp(1.1 * setting.factor))
                 .toArray();
+        world.random()
+                .ints(0, setting.nodes)
+                .distinct()
+                .limit(Math.min(setting.nodes, setting.withheldHosts))
+                .forEach(node -> factors[node] /= world.random().nextDouble(0.6, 0.9));
         cluster.nodes.forEach(node -> charge(node, 0));
         Table table = cluster.createTable("orders", 100 * setting.nodes, "");
         Feed feed = cluster.createFeed("changes", List.of("orders"), List.of(), setting.nodes * 2 / 3);
