@@ -16,6 +16,12 @@ final class ProxyCount {
     /** So many can bear a sudden load for the seconds in which it is measured. */
     private static final int MOST_NODES_FOR_A_PROXY = 16;
 
+    /**
+     * A lone core also does the kernel's part of each message, and has nothing to spare when a zone's proxies are lost. So such nodes
+     * get so many times the proxies. See journal/priced-simulation.md.
+     */
+    private static final int TIMES_ON_ONE_CORE = 2;
+
     private static final int FEWEST_AT_FIRST = 3;
 
     /** What is kept of a past need from one decision to the next, so that a lull does not move the writers. */
@@ -24,11 +30,14 @@ final class ProxyCount {
     private static final double MARGIN = 0.8;
 
     private final double microsOfAProxy;
+    private final int nodesForAProxy;
     private double needed = FEWEST_AT_FIRST;
 
     /** Makes a count for nodes of so many cores. */
     ProxyCount(int cores) {
-        microsOfAProxy = MICROS_OF_A_CORE * Math.min(cores, MOST_CORES);
+        int times = cores == 1 ? TIMES_ON_ONE_CORE : 1;
+        microsOfAProxy = MICROS_OF_A_CORE * Math.min(cores, MOST_CORES) / times;
+        nodesForAProxy = MOST_NODES_FOR_A_PROXY / times;
     }
 
     /** Returns what it costs to take a writer's message, pass it on and answer it. */
@@ -36,7 +45,7 @@ final class ProxyCount {
         return 2 * BatchInterval.MESSAGE_MICROS + batches * BatchInterval.BATCH_MICROS + bytes / BYTES_A_MICROSECOND;
     }
 
-    static int atFirst(int nodes) {
+    int atFirst(int nodes) {
         return Math.max(FEWEST_AT_FIRST, fewest(nodes));
     }
 
@@ -48,7 +57,7 @@ final class ProxyCount {
         return Math.max(fewest(nodes), Math.min(Math.max(present, enough), ample));
     }
 
-    private static int fewest(int nodes) {
-        return 1 + (nodes - 1) / MOST_NODES_FOR_A_PROXY;
+    private int fewest(int nodes) {
+        return 1 + (nodes - 1) / nodesForAProxy;
     }
 }

@@ -21,6 +21,12 @@ class ProxyCountTest {
     }
 
     @Test
+    void nodesOfOneCoreGetTwiceAsManyForTheirCores() {
+        assertThat(new ProxyCount(1).atFirst(144)).isEqualTo(2 * new ProxyCount(2).atFirst(144));
+        assertThat(new ProxyCount(1).next(3, 1_250_000, 96)).isEqualTo(4 * new ProxyCount(2).next(3, 1_250_000, 48));
+    }
+
+    @Test
     void aLoadThatWaversByATenthDoesNotMoveTheWriters() {
         Random random = new Random(1);
         for (int run = 0; run < 1_000; run++) {
