@@ -8,6 +8,9 @@ final class ProxyCount {
     /** Of each second and core. A proxy's work comes all at once, and every batch waits for it. */
     private static final double MICROS_OF_A_CORE = 125_000;
 
+    /** A lone core also does the kernel's part of each message, and must take over from a lost zone's proxies. See journal/priced-simulation.md. */
+    private static final double MICROS_OF_A_LONE_CORE = MICROS_OF_A_CORE / 2;
+
     /** With more cores than this, the node's loop is the limit. */
     private static final int MOST_CORES = 10;
 
@@ -15,12 +18,6 @@ final class ProxyCount {
 
     /** So many can bear a sudden load for the seconds in which it is measured. */
     private static final int MOST_NODES_FOR_A_PROXY = 16;
-
-    /**
-     * A lone core also does the kernel's part of each message, and has nothing to spare when a zone's proxies are lost. So such nodes
-     * get so many times the proxies. See journal/priced-simulation.md.
-     */
-    private static final int TIMES_ON_ONE_CORE = 2;
 
     private static final int FEWEST_AT_FIRST = 3;
 
@@ -30,14 +27,11 @@ final class ProxyCount {
     private static final double MARGIN = 0.8;
 
     private final double microsOfAProxy;
-    private final int nodesForAProxy;
     private double needed = FEWEST_AT_FIRST;
 
     /** Makes a count for nodes of so many cores. */
     ProxyCount(int cores) {
-        int times = cores == 1 ? TIMES_ON_ONE_CORE : 1;
-        microsOfAProxy = MICROS_OF_A_CORE * Math.min(cores, MOST_CORES) / times;
-        nodesForAProxy = MOST_NODES_FOR_A_PROXY / times;
+        microsOfAProxy = cores == 1 ? MICROS_OF_A_LONE_CORE : MICROS_OF_A_CORE * Math.min(cores, MOST_CORES);
     }
 
     /** Returns what it costs to take a writer's message, pass it on and answer it. */
@@ -45,7 +39,7 @@ final class ProxyCount {
         return 2 * BatchInterval.MESSAGE_MICROS + batches * BatchInterval.BATCH_MICROS + bytes / BYTES_A_MICROSECOND;
     }
 
-    int atFirst(int nodes) {
+    static int atFirst(int nodes) {
         return Math.max(FEWEST_AT_FIRST, fewest(nodes));
     }
 
@@ -57,7 +51,7 @@ final class ProxyCount {
         return Math.max(fewest(nodes), Math.min(Math.max(present, enough), ample));
     }
 
-    private int fewest(int nodes) {
-        return 1 + (nodes - 1) / nodesForAProxy;
+    private static int fewest(int nodes) {
+        return 1 + (nodes - 1) / MOST_NODES_FOR_A_PROXY;
     }
 }

@@ -73,7 +73,7 @@ public final class RoundMeter {
 
     /** Returns how many proxies each level of the routing tree uses. */
     public int proxies() {
-        return beat.proxies() > 0 ? beat.proxies() : proxyCount.atFirst(catalog.nodes());
+        return beat.proxies() > 0 ? beat.proxies() : ProxyCount.atFirst(catalog.nodes());
     }
 
     /** Returns what this node tells those who follow it. */

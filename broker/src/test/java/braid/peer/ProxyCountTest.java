@@ -21,9 +21,9 @@ class ProxyCountTest {
     }
 
     @Test
-    void nodesOfOneCoreGetTwiceAsManyForTheirCores() {
-        assertThat(new ProxyCount(1).atFirst(144)).isEqualTo(2 * new ProxyCount(2).atFirst(144));
-        assertThat(new ProxyCount(1).next(3, 1_250_000, 96)).isEqualTo(4 * new ProxyCount(2).next(3, 1_250_000, 48));
+    void aProxyOfOneCoreIsGivenAQuarterOfTheLoadOfOneWithTwo() {
+        assertThat(new ProxyCount(2).next(3, 1_250_000, 48)).isEqualTo(5);
+        assertThat(new ProxyCount(1).next(3, 1_250_000, 48)).isEqualTo(20);
     }
 
     @Test
