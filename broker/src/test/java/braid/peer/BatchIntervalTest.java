@@ -56,16 +56,17 @@ class BatchIntervalTest {
     }
 
     @Test
-    void aMachineThatIsFullOfRoundsIsKeptHalfIdle() {
-        assertThat(needed(10_000, 0.1, 0.5, 1)).isCloseTo(10_000, within(1.0));
+    void manyReadersOfFewChangesGetALongerTick() {
+        assertThat(BatchInterval.worthwhile(100, 0.03)).isEqualTo(4_500);
+        assertThat(BatchInterval.worthwhile(100, 0.25)).isLessThan(2_500);
+        assertThat(BatchInterval.worthwhile(20, 0)).isLessThan(2_000);
     }
 
     @Test
-    void aNodeWithAMachineToItselfMayFillMoreOfItButNeverAll() {
-        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.6), 1)).isCloseTo(10_000, within(1.0));
-        assertThat(needed(10_000, 0.1, BatchInterval.busyIfAlone(0.8), 0.3)).isLessThan(10_000);
-        assertThat(next(10_000, (long) needed(10_000, 0.1, BatchInterval.busyIfAlone(0.98), 0.3)))
-                .isGreaterThan(10_000);
+    void aMachineIsFilledByThreeFifthsWithRoundsAndNeverWhole() {
+        assertThat(needed(10_000, 0.1, 0.6, 1)).isCloseTo(10_000, within(1.0));
+        assertThat(needed(10_000, 0.1, 0.8, 0.3)).isLessThan(10_000);
+        assertThat(next(10_000, (long) needed(10_000, 0.1, 0.98, 0.3))).isGreaterThan(10_000);
     }
 
     @Test
@@ -109,11 +110,12 @@ class BatchIntervalTest {
     }
 
     @Test
-    void theNeediestFifthOfTheLeadersDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
+    void theNeediestQuarterOfTheLeadersDoesNotSetTheTickUnlessItNeedsFourTimesAsMuch() {
         assertThat(common(2, 1, 12_000)).isEqualTo(12_000);
-        assertThat(common(13, 3, 12_000)).isEqualTo(4_000);
-        assertThat(common(12, 4, 12_000)).isEqualTo(12_000);
+        assertThat(common(12, 4, 12_000)).isEqualTo(4_000);
+        assertThat(common(11, 5, 12_000)).isEqualTo(12_000);
         assertThat(common(15, 1, 40_000)).isEqualTo(10_000);
+        assertThat(common(15, 1, (long) paceAtRest(1, 5_000))).isEqualTo(10_000);
     }
 
     @Test
@@ -125,6 +127,8 @@ class BatchIntervalTest {
         loads.addAll(Collections.nCopies(45, new Load(4_000, 0, 0, 0)));
         loads.add(new Load(7_000, 100, 0, 0));
         assertThat(BatchInterval.common(loads)).isEqualTo(7_000);
+        loads.add(new Load(20_000, 100, 0, 0));
+        assertThat(BatchInterval.common(loads)).as("half of the proxies").isEqualTo(7_000);
         loads.add(new Load(9_000, 0, 24, 0));
         assertThat(BatchInterval.common(loads)).isEqualTo(9_000);
     }
@@ -134,7 +138,7 @@ class BatchIntervalTest {
         assertThat(paceAtRest(0.3, 2_000)).isEqualTo(4_000);
         assertThat(paceAtRest(0.35, 5_000)).isCloseTo(10_000, within(100.0));
         assertThat(paceAtRest(0, 17_000)).isCloseTo(20_000, within(100.0));
-        assertThat(paceAtRest(1, 100)).isEqualTo(4_000);
+        assertThat(paceAtRest(1, 50)).isEqualTo(4_000);
     }
 
     @Test
@@ -143,8 +147,8 @@ class BatchIntervalTest {
         assertThat(wantedFor(new Median(1_000_000, 900_000), 1_000_000)).isEqualTo(20_000);
         assertThat(reserve(6, false)).isEqualTo(2_000);
         assertThat(reserve(6, true)).isEqualTo(14_000);
-        assertThat(reserve(3 * 48, false)).isEqualTo(6_000);
-        assertThat(reserve(3 * 96, false)).isEqualTo(12_000);
+        assertThat(reserve(3 * 48, false)).isEqualTo(5_000);
+        assertThat(reserve(3 * 96, false)).isEqualTo(9_500);
         assertThat(reserve(3 * 96, true)).isEqualTo(14_000);
         assertThat(reserve(3 * 960, false)).isEqualTo(40_000);
     }
