@@ -8,6 +8,9 @@ final class ProxyCount {
     /** Of each second and core. A proxy's work comes all at once, and every batch waits for it. */
     private static final double MICROS_OF_A_CORE = 125_000;
 
+    /** A lone core also does the kernel's part of each message, and must take over from a lost zone's proxies. See journal/priced-simulation.md. */
+    private static final double MICROS_OF_A_LONE_CORE = MICROS_OF_A_CORE / 2;
+
     /** With more cores than this, the node's loop is the limit. */
     private static final int MOST_CORES = 10;
 
@@ -28,7 +31,7 @@ final class ProxyCount {
 
     /** Makes a count for nodes of so many cores. */
     ProxyCount(int cores) {
-        microsOfAProxy = MICROS_OF_A_CORE * Math.min(cores, MOST_CORES);
+        microsOfAProxy = cores == 1 ? MICROS_OF_A_LONE_CORE : MICROS_OF_A_CORE * Math.min(cores, MOST_CORES);
     }
 
     /** Returns what it costs to take a writer's message, pass it on and answer it. */
