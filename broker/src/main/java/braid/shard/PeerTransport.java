@@ -40,6 +40,12 @@ final class PeerTransport implements Transport {
     }
 
     @Override
+    public boolean answers(int node) {
+        Link link = peers.to(node);
+        return link != null && link.answers();
+    }
+
+    @Override
     public boolean isGone(int node) {
         return peers.isGone(node);
     }

@@ -23,6 +23,10 @@ import java.util.function.Supplier;
 final class Contact {
     private static final int HEARTBEAT_TICKS = 4;
     private static final int SILENT_TICKS = 14;
+
+    /** A node that is just back, and whose link answers, is more likely busy than lost again. */
+    private static final int SILENT_TICKS_AGAIN = 40;
+
     private static final long MESSAGE_BYTES = 2 << 20;
 
     /** How long, and up to what size, Raft messages that are sent at leisure may wait for each other. */
@@ -159,8 +163,9 @@ final class Contact {
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
         // The answer to a greeting may have gone out before the connection back was up.
         messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
+        int patience = catchUpTicksLeft > 0 && transport.answers(node) ? SILENT_TICKS_AGAIN : SILENT_TICKS;
         boolean isQueued = ticksSinceHeard > HEARTBEAT_TICKS && echo != 0 && transport.isArriving(node);
-        if (echo != 0 && !isQueued && ++ticksSinceHeard >= SILENT_TICKS) {
+        if (echo != 0 && !isQueued && ++ticksSinceHeard >= patience) {
             lose();
         }
     }

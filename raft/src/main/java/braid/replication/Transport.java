@@ -24,4 +24,9 @@ public interface Transport {
     default boolean isGone(int node) {
         return false;
     }
+
+    /** Returns whether a node is known to run and to hear this one, by other means than these messages. */
+    default boolean answers(int node) {
+        return false;
+    }
 }
