@@ -79,7 +79,7 @@ The lost zone had also come to dial the whole cluster. Each node there asked its
 
 - **Doubts without a cause.** A busy process has fewer sweeps than its neighbour, so it underrated how long it had sent nothing, and took the other's silence count for a one-way cut.
 - **Intakes** sent all their batches again on each failed dial of any node. They now hear from the proxy which shards' batches went to a lost node, as writers do.
-- **Replication's own 0.7 s of silence** lost a slow host about once a second, and the lead went back to it 1.7 s after it had been replaced. The first is now 2 s for a node that is just back and whose link answers. The second waits for 10 s without a doubt.
+- **Replication's own 0.7 s of silence** lost a slow host about once a second. It is now 2 s for a node that is just back and whose link answers.
 - **Mergers' subscriptions** leave only the node that is doubted, so the spell bounds them with no rule of their own.
 
 ## Tried and dropped
@@ -91,6 +91,7 @@ The lost zone had also come to dial the whole cluster. Each node there asked its
 | A calm of 10 s (reasoned) | The peak's faults come 5 s apart, and all but the first would be noticed late. |
 | One mark for each 24 nodes at any time (reasoned) | A dead node, or one on probation, would hold the only mark for good. The limit is on new marks in 15 s instead. |
 | No marks in a spell (reasoned) | A slow neighbour causes a spell itself. `SlowCheck` asks the links for the process's own stalls, and its second meter is gone. |
+| No lead back to a node for 10 s after a wrong doubt | It ended one hand-back to a slow host, but shortened no longest wait, and the p99 was normal only 7 s after the trouble. |
 | Spreading the leaders' moves back over 1.5 s | The return's longest wait fell from 535 and 372 ms to 404 and 307, but the p99 was normal later, and clients sent more. |
 
 ## What stands in the way
@@ -105,8 +106,8 @@ that each have nearly three times the work they can do. None of these helped bey
 
 | Option | Longest wait with four seeds, s |
 | --- | --- |
-| Before the last two rules above | 3.3, 4.0, 5.6, 2.6 |
-| With about those rules | 2.9, 4.7, 5.7, 2.7 |
+| Replication's silence always 0.7 s | 3.3, 4.0, 5.6, 2.6 |
+| 2 s for a node that is just back, with the 10 s without a hand-back | 2.9, 4.7, 5.7, 2.7 |
 | And marking busy nodes too | 3.0, 4.8, 2.8, 3.2 |
 | And marking all nine | 3.2, 3.1, 6.6, 6.4 |
 | Instead, a full node's own pace of up to 250 ms | 3.3, 4.0, 5.2, 2.6 |

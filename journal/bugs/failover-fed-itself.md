@@ -8,4 +8,4 @@ Found by runs on 96 and 144 separate servers. A zone's cut of 15 s gave waits of
 
 **Cost.** A second fault within 3 s of trouble takes 0.6 to 0.9 s to notice.
 
-**Test.** `SpellTest`, `OverloadTest`, `SlowNodesTest.manySlowNodesAreMarkedAFewAtATime` and `HandBackTest`.
+**Test.** `SpellTest`, `OverloadTest` and `SlowNodesTest.manySlowNodesAreMarkedAFewAtATime`.

@@ -64,9 +64,6 @@ public final class Peers {
         long usedAt;
         long silentSince;
 
-        /** When the present link was last doubted. */
-        long doubtedAt = Long.MIN_VALUE / 2;
-
         /** When it was last tried in vain, after a silence that was more than a hiccup. */
         long awayAt = Long.MIN_VALUE / 2;
 
@@ -145,12 +142,6 @@ public final class Peers {
         Peer peer = peers.get(node);
         return peer != null
                 && (loop.nowMicros() - peer.usedAt < withinMicros || (peer.link != null && peer.link.hasCalls()));
-    }
-
-    /** Returns whether a node has lately been so late that it was doubted, though it was there all along. */
-    public boolean wasLateWithin(int node, long micros) {
-        Peer peer = peers.get(node);
-        return peer != null && loop.nowMicros() - peer.doubtedAt < micros;
     }
 
     /** Sends a message, which may be lost. */
@@ -248,17 +239,13 @@ public final class Peers {
                 loop.fail(reason); // Another process runs as this node, or it was removed.
             } else if (peer.link == link) {
                 peer.link = null;
-                peer.doubtedAt = Long.MIN_VALUE / 2;
                 peer.turnedAway = link.wasTurnedAway();
                 peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
                 warnIfRefused(peer, address, reason);
                 lose(node, peer, link);
             }
         });
-        link.onDoubted(reason -> {
-            peer.doubtedAt = link.remote() != null ? loop.nowMicros() : peer.doubtedAt;
-            lose(node, peer, link);
-        });
+        link.onDoubted(reason -> lose(node, peer, link));
     }
 
     /** Returns whether nodes of the same zone have been lost, and none answers. */

@@ -41,8 +41,7 @@ final class PeerTransport implements Transport {
 
     @Override
     public boolean answers(int node) {
-        Link link = peers.to(node);
-        return link != null && link.answers();
+        return peers.answering().contains(node);
     }
 
     @Override

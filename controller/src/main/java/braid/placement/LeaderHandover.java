@@ -32,9 +32,6 @@ public final class LeaderHandover {
     /** A node that still copies some shards has no disk or time to spare for leading others. This outlasts a tick. */
     private static final long COPYING_MICROS = 400_000;
 
-    /** Nor has one that was doubted for being late. It would soon lose the lead again, and each change costs the writers. */
-    private static final long LATE_MICROS = 10_000_000;
-
     private static final long LEAVING_MICROS = 10_000_000;
     private static final long LEAVE_LIMIT_MICROS = 3_000_000;
     /** Outlasts the wait for a silent voter, and the commits that mark it absent. */
@@ -79,7 +76,7 @@ public final class LeaderHandover {
         }
         if (leaving || catalog.isAvoided(context.self())) {
             passOn(replica);
-        } else if (holding == null || !isFit(replica, preferredFor(holding)) || isBusy(preferredFor(holding))) {
+        } else if (holding == null || !isFit(replica, preferredFor(holding)) || isCopying(preferredFor(holding))) {
             ticksFit.remove(shard);
         } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
             ticksFit.remove(shard);
@@ -148,9 +145,8 @@ public final class LeaderHandover {
         }
     }
 
-    private boolean isBusy(int node) {
-        return context.loop().nowMicros() < copyingUntil.getOrDefault(node, Long.MIN_VALUE)
-                || context.peers().wasLateWithin(node, LATE_MICROS);
+    private boolean isCopying(int node) {
+        return context.loop().nowMicros() < copyingUntil.getOrDefault(node, Long.MIN_VALUE);
     }
 
     private int preferredFor(Holding holding) {

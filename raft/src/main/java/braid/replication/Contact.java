@@ -163,9 +163,8 @@ final class Contact {
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
         // The answer to a greeting may have gone out before the connection back was up.
         messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
-        int patience = catchUpTicksLeft > 0 && transport.answers(node) ? SILENT_TICKS_AGAIN : SILENT_TICKS;
         boolean isQueued = ticksSinceHeard > HEARTBEAT_TICKS && echo != 0 && transport.isArriving(node);
-        if (echo != 0 && !isQueued && ++ticksSinceHeard >= patience) {
+        if (echo != 0 && !isQueued && ++ticksSinceHeard >= SILENT_TICKS && !mayBeBusy()) {
             lose();
         }
     }
@@ -326,6 +325,10 @@ final class Contact {
             ticksSinceSent = 0;
             transport.send(node, message);
         }
+    }
+
+    private boolean mayBeBusy() {
+        return catchUpTicksLeft > 0 && ticksSinceHeard < SILENT_TICKS_AGAIN && transport.answers(node);
     }
 
     private boolean outlivesAllOthers(PeerMessage answer) {

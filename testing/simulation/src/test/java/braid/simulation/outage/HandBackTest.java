@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.simulation.SimCluster;
 import braid.simulation.SimNode;
-import braid.simulation.Stopwatch;
 import braid.simulation.Story;
 import braid.wire.Envelope;
 import java.util.List;
@@ -33,23 +32,6 @@ final class HandBackTest extends Story {
         network.intercept(null);
         pass(3);
         assertThat(shardsLedBy(restarted)).isEqualTo(itsShards);
-    }
-
-    @Test
-    void aLeaderThatWasOnlyLateGetsItsShardsBackOnceItHasBeenPromptForAWhile() {
-        start(3, 12, 100, 2);
-        Stopwatch unused = new Stopwatch(this, 2, 1);
-        pass(12);
-        SimNode late = node(1);
-        List<Integer> itsShards = shardsLedBy(late);
-        late.host.pause();
-        world.runFor(600_000);
-        late.host.resume();
-
-        pass(5);
-        assertThat(shardsLedBy(late)).isEmpty();
-        pass(7);
-        assertThat(shardsLedBy(late)).isEqualTo(itsShards);
     }
 
     private List<Integer> shardsLedBy(SimNode node) {
