@@ -21,6 +21,12 @@ class ProxyCountTest {
     }
 
     @Test
+    void aProxyOfOneCoreIsGivenAQuarterOfTheLoadOfOneWithTwo() {
+        assertThat(new ProxyCount(2).next(3, 1_250_000, 48)).isEqualTo(5);
+        assertThat(new ProxyCount(1).next(3, 1_250_000, 48)).isEqualTo(20);
+    }
+
+    @Test
     void aLoadThatWaversByATenthDoesNotMoveTheWriters() {
         Random random = new Random(1);
         for (int run = 0; run < 1_000; run++) {
