@@ -90,7 +90,7 @@ final class TickNeed {
         CpuTime before = used;
         used = host.cpuTime();
         long ticks = Math.max(1, period / tick);
-        long price = entries * BatchInterval.ENTRY_MICROS + batches * BatchInterval.BATCH_MICROS;
+        long price = Math.min(entries, ticks * mostEntriesInATick()) * BatchInterval.ENTRY_MICROS + batches * BatchInterval.BATCH_MICROS;
         int messages = links.takeMessagesInARound(ticks);
         long round = price / ticks + messages * BatchInterval.MESSAGE_MICROS;
         double loop = (double) (used.loopMicros() - before.loopMicros()) / period;
@@ -130,6 +130,11 @@ final class TickNeed {
         coldPeriodsLeft = Math.max(0, coldPeriodsLeft - (hasWork ? 1 : 0));
         entries = 0;
         batches = 0;
+    }
+
+    /** More than two for each replica are a backlog, as after a restart. No tick makes those fewer. */
+    private long mostEntriesInATick() {
+        return 2L * Math.max(1, catalog.shardMap().now().shards().size() * COPIES / Math.max(COPIES, catalog.nodes()));
     }
 
     /** No tick relieves a machine of other programs. So it counts only as far as all nodes, and clients as busy as they, could fill it. */
