@@ -80,6 +80,7 @@ The lost zone had also come to dial the whole cluster. Each node there asked its
 - **Doubts without a cause.** A busy process has fewer sweeps than its neighbour, so it underrated how long it had sent nothing, and took the other's silence count for a one-way cut.
 - **Intakes** sent all their batches again on each failed dial of any node. They now hear from the proxy which shards' batches went to a lost node, as writers do.
 - **Replication's own 0.7 s of silence** lost a slow host about once a second. It is now 2 s for a node that is just back and whose link answers.
+- **A restart raised everybody's tick to 40 ms** in the simulation, since each entry of the backlog counted as a round. At most two for each replica and tick now count, and the tick peaks at 6.5 ms.
 - **Mergers' subscriptions** leave only the node that is doubted, so the spell bounds them with no rule of their own.
 
 ## Tried and dropped
