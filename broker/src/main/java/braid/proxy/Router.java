@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,10 @@ public final class Router {
     private final NodeContext context;
     private final Catalog catalog;
     private final IdentityHashMap<Branch, Proxies> proxies = new IdentityHashMap<>();
+
+    /** By shard, the lowest level at which this node serves it. Every batch asks. */
+    private final Int2IntHashMap ownLevels = new Int2IntHashMap(-1);
+
     private @Nullable ProxyTree tree;
     private int proxiesOfALevel;
 
@@ -61,7 +66,7 @@ public final class Router {
         this.catalog = context.catalog();
         catalog.onChange(() -> {
             tree = null;
-            proxies.clear();
+            forgetProxies();
         });
     }
 
@@ -140,11 +145,27 @@ public final class Router {
      * otherwise come back, or if the leader is here.
      */
     int levelFor(int shard, int sentAt) {
-        if (sentAt <= 0 || !isDeep() || !knows(shard) || leaderOf(shard) == context.self()) {
+        if (sentAt <= 0 || !isDeep()) {
+            return 0;
+        }
+        followCount();
+        int level = ownLevels.get(shard);
+        if (level == ownLevels.missingValue()) {
+            if (!knows(shard)) {
+                return 0;
+            }
+            level = ownLevelFor(shard);
+            ownLevels.put(shard, level);
+        }
+        return Math.min(level, sentAt);
+    }
+
+    private int ownLevelFor(int shard) {
+        if (leaderOf(shard) == context.self()) {
             return 0;
         }
         int level = 0;
-        while (level < Math.min(sentAt, tree().top())
+        while (level < tree().top()
                 && !proxiesOf(tree().branchOf(shard, level)).all.contains(context.self())) {
             level++;
         }
@@ -228,11 +249,20 @@ public final class Router {
         return followers.size() < STANDBYS ? branch.helpers() : followers;
     }
 
-    private Proxies proxiesOf(Branch branch) {
+    private void followCount() {
         if (proxiesOfALevel != context.rounds().proxies()) {
             proxiesOfALevel = context.rounds().proxies();
-            proxies.clear();
+            forgetProxies();
         }
+    }
+
+    private void forgetProxies() {
+        proxies.clear();
+        ownLevels.clear();
+    }
+
+    private Proxies proxiesOf(Branch branch) {
+        followCount();
         Proxies known = proxies.get(branch);
         if (known == null) {
             List<Integer> helpers = lastIfAvoided(branch.helpers());

@@ -412,7 +412,7 @@ final class ProducerSession {
             way.onSaved();
             onProgress();
             lastWaitMicros = savedAt - saved.firstSentAt;
-            window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull);
+            window.onSaved(saved.changes.length(), saved.sentAt, savedAt, windowWasFull, way.window.lengthenedMicros());
             outcomes.save(saved.writes, answer);
         }
         if (!waiting.isEmpty() || (!inFlight.isEmpty() && !inFlight.getLast().sent)) {

@@ -93,7 +93,7 @@ final class ProducerSessions implements EndedSessions.Successors {
                     : old.getKey() == route.firstShard()
                             ? old.getValue()
                             : old.getValue().fork();
-            way.prefer(addresses, !direct);
+            way.prefer(addresses);
             wayFromShard.put(route.firstShard(), way);
         }
         all().forEach(session -> session.belongTo(wayTo(session.range.shard())));

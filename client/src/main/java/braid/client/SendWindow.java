@@ -34,9 +34,10 @@ final class SendWindow {
         return Math.min(Limits.BATCH_BYTES, bytes() / 2);
     }
 
-    void onSaved(int batchBytes, long sentAt, long now, boolean wasFull) {
-        window.onAnswered(batchBytes, now - sentAt, SLACK_MICROS, wasFull);
-        usual.onAnswered(batchBytes, sentAt, now, !wasFull && !window.isSlow(now - sentAt, SLACK_MICROS));
+    void onSaved(int batchBytes, long sentAt, long now, boolean wasFull, long wayMicros) {
+        long slack = SLACK_MICROS + wayMicros;
+        window.onAnswered(batchBytes, now - sentAt, slack, wasFull);
+        usual.onAnswered(batchBytes, sentAt, now, !wasFull && !window.isSlow(now - sentAt, slack));
         probing = false;
     }
 

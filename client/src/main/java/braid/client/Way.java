@@ -37,7 +37,6 @@ final class Way {
     private @Nullable Link inUse;
     private @Nullable Link abandoned;
     private @Nullable BraidException lastLoss;
-    private boolean leadsToProxy;
     private boolean mayBeLost;
     private boolean leftACalm;
     private long usedAt;
@@ -62,8 +61,7 @@ final class Way {
         return new Way(nodes, route.fork(), 0);
     }
 
-    void prefer(List<String> addresses, boolean areProxies) {
-        leadsToProxy = areProxies;
+    void prefer(List<String> addresses) {
         route.prefer(addresses);
     }
 
@@ -98,18 +96,6 @@ final class Way {
     void onAnswered(Link from, long sentAt) {
         if (from == inUse) {
             window.onAnswered(sentAt, nodes.loop.nowMicros());
-            if (window.takeSlowTrip() && leadsToProxy && isCalm() && route.leadsTo(from)) {
-                leaveFullProxy();
-            }
-        }
-    }
-
-    /** Only some of its writers go, or the next would be full in turn. Nothing is sent twice, since the sessions wait for their answers. */
-    private void leaveFullProxy() {
-        Link next = route.nextLink();
-        if (next != null && next.answers() && nodes.loop.random().nextBoolean()) {
-            movedAt = nodes.loop.nowMicros();
-            route.moveOn();
         }
     }
 

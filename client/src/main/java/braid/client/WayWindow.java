@@ -49,8 +49,13 @@ final class WayWindow {
     /** While all answers are slow, when their present round trip began. */
     private long slowTripAt = Long.MAX_VALUE;
 
-    private boolean hadSlowTrip;
     private int tripsAtTheLeast;
+    private long lengthenedMicros;
+
+    /** Returns the round trip of a way that has become longer, which says nothing of any one shard. Otherwise it is about 0. */
+    long lengthenedMicros() {
+        return lengthenedMicros;
+    }
 
     /** Returns whether a batch may go now, and if so counts it. Only a session that has nothing under way may trickle. */
     boolean tryTake(int changeBytes, long now, boolean mayTrickle) {
@@ -84,6 +89,7 @@ final class WayWindow {
             return;
         }
         bytesUnderWay -= bytes;
+        lengthenedMicros = Math.min(lengthenedMicros, now - sentAt);
         boolean wasFull = fullAt >= sentAt;
         boolean isSlow = window.isSlow(now - sentAt, SLACK_MICROS);
         window.onAnswered(bytes, now - sentAt, SLACK_MICROS, wasFull);
@@ -99,19 +105,12 @@ final class WayWindow {
         }
     }
 
-    /** Returns whether answers have been slow for more than a round trip, once for each. */
-    boolean takeSlowTrip() {
-        boolean was = hadSlowTrip;
-        hadSlowTrip = false;
-        return was;
-    }
-
     /** More than a hiccup, so the usual rate may be too much now. */
     private void onSlowTrip(long micros) {
-        hadSlowTrip = true;
         usual.halve();
         if (Math.max(window.bytes(), usual.bytes()) <= LEAST_BYTES && ++tripsAtTheLeast >= TRIPS_AT_THE_LEAST) {
             window.accept(micros, SLACK_MICROS);
+            lengthenedMicros = micros;
         }
     }
 

@@ -254,6 +254,21 @@ class WriterTest {
     }
 
     @Test
+    void aBusyWriterWhoseWayBecomesMuchLongerCatchesUp() {
+        String value = "x".repeat(2000);
+        int written = 0;
+        for (; written < 25_000; written++) {
+            if (written == 3_000) {
+                world.network().delay("client", Duration.ofMillis(170));
+            }
+            var unused = writer.put("orders", "key" + written, value);
+            world.runFor(1000);
+        }
+
+        assertThat(written - saved.size()).as("under a second's worth").isLessThan(1000);
+    }
+
+    @Test
     void theLargestValuesAreSplitOverBatchesAndMessages() {
         for (int i = 0; i < 24; i++) {
             var unused = writer.put("orders", Bytes.utf8(keyIn(i % 4)), Bytes.of(new byte[Limits.VALUE_BYTES]));
