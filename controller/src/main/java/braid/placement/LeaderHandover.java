@@ -14,6 +14,7 @@ import braid.replication.Replica;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,9 @@ public final class LeaderHandover {
 
     /** A node that still copies some shards has no disk or time to spare for leading others. This outlasts a tick. */
     private static final long COPYING_MICROS = 400_000;
+
+    /** In a smaller cluster a proxy has too few leaders to serve for that to be worth a handover. */
+    private static final int NODES_WITH_BUSY_PROXIES = 24;
 
     private static final long LEAVING_MICROS = 10_000_000;
     private static final long LEAVE_LIMIT_MICROS = 3_000_000;
@@ -76,12 +80,28 @@ public final class LeaderHandover {
         }
         if (leaving || catalog.isAvoided(context.self())) {
             passOn(replica);
-        } else if (holding == null || !isFit(replica, preferredFor(holding)) || isCopying(preferredFor(holding))) {
+            return;
+        }
+        int successor = holding == null ? Replica.NO_LEADER : successorFor(replica, holding);
+        if (!isFit(replica, successor) || isCopying(successor)) {
             ticksFit.remove(shard);
         } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
             ticksFit.remove(shard);
-            replicas.transferLeadership(shard, preferredFor(holding));
+            replicas.transferLeadership(shard, successor);
         }
+    }
+
+    /** Proxies are third replicas, and stay proxies if they are elected. So they give way to the second while the first is away. */
+    private int successorFor(ReplicaStatus replica, Holding holding) {
+        int preferred = preferredFor(holding);
+        List<Integer> nodes = catalog.replicasOf(replica.shard());
+        boolean givesWay = catalog.nodes() >= NODES_WITH_BUSY_PROXIES
+                && !holding.isMoving()
+                && nodes.indexOf(context.self()) == 2
+                && replica.followers().stream().anyMatch(each -> each.node() == preferred && !each.reachable())
+                && context.rounds().load().proxyMicros() > 0
+                && !catalog.isAvoided(nodes.get(1));
+        return givesWay ? nodes.get(1) : preferred;
     }
 
     /** Completes once this node leads nothing that another could, and its shards know which neighbours are there, or after a few seconds. */

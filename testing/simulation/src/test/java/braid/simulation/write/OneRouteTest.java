@@ -110,8 +110,32 @@ final class OneRouteTest extends Story {
         network.intercept(null);
     }
 
+    @Test
+    void aProxyThatIsElectedGivesWayToTheOtherFollower() {
+        startUnderLoad(24);
+        SimNode proxy = proxy();
+        int shard = IntStream.range(0, SHARDS)
+                .filter(each -> replicasOf(each).contains(proxy))
+                .findFirst()
+                .orElseThrow();
+        List<SimNode> replicas = replicasOf(shard);
+        replicas.get(0).host.kill();
+        pass(2);
+        leaderOf(shard).node().shards().replicas().transferLeadership(shard, proxy.id());
+        await(() -> proxy.node().shards().all().stream()
+                .anyMatch(each -> each.replica().isLeader()));
+        pass(1);
+
+        assertThat(leaderOf(shard)).isSameAs(replicas.get(1));
+        replicas.get(0).restart();
+    }
+
     private void startUnderLoad() {
-        start(12, SHARDS, 400, 2);
+        startUnderLoad(12);
+    }
+
+    private void startUnderLoad(int nodes) {
+        start(nodes, SHARDS, 400, 2);
         network.intercept((from, to, envelope, wire) -> {
             if (envelope.message() instanceof WriteProtocol.Write write && from.equals(writer.host.name())) {
                 sent.add(new Sent(to, write.batches()));
