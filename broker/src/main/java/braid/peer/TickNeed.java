@@ -90,7 +90,8 @@ final class TickNeed {
         CpuTime before = used;
         used = host.cpuTime();
         long ticks = Math.max(1, period / tick);
-        long price = Math.min(entries, ticks * mostEntriesInATick()) * BatchInterval.ENTRY_MICROS + batches * BatchInterval.BATCH_MICROS;
+        long price = Math.min(entries, ticks * mostEntriesInATick()) * BatchInterval.ENTRY_MICROS
+                + batches * BatchInterval.BATCH_MICROS;
         int messages = links.takeMessagesInARound(ticks);
         long round = price / ticks + messages * BatchInterval.MESSAGE_MICROS;
         double loop = (double) (used.loopMicros() - before.loopMicros()) / period;
