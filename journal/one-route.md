@@ -78,6 +78,21 @@ A proxy that was elected in a failover stayed a proxy, and was then the fullest 
 Leaving a slow proxy was taken out again. The full proxies were lower ones, which a writer does not choose.
 Looking up its level took 17% of a proxy's loop on separate servers, and is now done once for each shard. The gain was not timed.
 
+## Faults on real processes
+
+With 36 nodes of 0.18 cores each and a zone cut off for 15 s, three runs had longest waits of 0.7, 0.7 and 1.5 s, and clients sent no more than before. Release 0.7.0 had 3.7 and 9.8 s, and about twice the sends.
+
+`experiments/fault-waits/run.py peak-worst 2` gave these longest waits in ms on a quiet machine, with this session's other changes. The old build was not run again.
+
+| Fault | 0.7.0 | Now |
+| --- | --- | --- |
+| A leader is paused | 696, 578, 717 | 541, 643, 508 |
+| A leader is killed | 381, 422, 354 | 311, 360, 336 |
+| A leader's link narrows | 561, 414, 449 | **586, 610, 586** |
+| A zone is cut off | 631, 578, 672 | **881, 979, 868** |
+
+The zone is cut off just after a node's return, which begins a spell of patient doubts. In one run on a busy machine, a cut out of a calm cost 737 ms, and one after a return 1,171. That is a hint and no proof. The narrow link was not traced.
+
 ## What stands in the way
 
 - **A lost proxy is not replaced.** Its senders go to the others in use, which then have half as much again. No node knows which proxies are lost, and a new one starts with cold code.
