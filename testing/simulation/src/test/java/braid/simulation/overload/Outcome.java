@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  */
 record Outcome(Trouble trouble, List<Second> calm, Second eve, List<Second> during, List<Second> after) {
     private static final long MOST_WAIT_MILLIS = 3_000;
+    static final String LONG_WAIT = "a wait of over " + MOST_WAIT_MILLIS + " ms";
     private static final double MOST_TRAFFIC = 1.3;
     private static final int MOST_SECONDS_TO_RECOVER = 5;
 
@@ -31,7 +32,7 @@ record Outcome(Trouble trouble, List<Second> calm, Second eve, List<Second> duri
         List<String> all = new ArrayList<>();
         boolean surge = trouble == Trouble.SURGE;
         if (!surge && longestWaitMillis(troubled()) > MOST_WAIT_MILLIS) {
-            all.add("a wait of over " + MOST_WAIT_MILLIS + " ms");
+            all.add(LONG_WAIT);
         }
         if (surge && throughput() < LEAST_THROUGHPUT_IN_A_SURGE) {
             all.add("under " + LEAST_THROUGHPUT_IN_A_SURGE + " times the usual throughput");
