@@ -48,7 +48,8 @@ final class OverloadTest {
     @ExpectedToFail
     void aQuarterOfTheHostsBeingSlowKeepsEveryWaitUnderThreeSeconds() {
         for (int seed = 5; seed > 0; seed--) {
-            assertThat(run("trouble=slow", "for=8", "slow=9", "by=6", "seed=" + seed).breaches())
+            assertThat(run("trouble=slow", "for=8", "slow=9", "by=6", "seed=" + seed)
+                            .breaches())
                     .as(SYMPTOM)
                     .doesNotContain(Outcome.LONG_WAIT);
         }
