@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.model.Stamps;
 import braid.host.Loop;
 import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
@@ -25,6 +26,12 @@ final class Flow implements PageSource.Sink {
 
     /** One that is slow to open keeps them longer, and itself too. A reader of HTTP pages leaves after each. */
     private static final long KEEP_SLOW_MICROS = 2_000_000;
+
+    /** A flow this far behind the clock reads history. */
+    private static final long HISTORY_MICROS = 1_500_000;
+
+    /** It keeps only so much of what everyone has had. History comes so fast that the rest would lengthen the collector's pauses. */
+    private static final long KEEP_HISTORY_BYTES = 128 << 10;
 
     private static final long MAX_PATIENCE_MICROS = 5_000_000;
 
@@ -253,6 +260,9 @@ final class Flow implements PageSource.Sink {
 
     void pump() {
         subscribers().forEach(Subscriber::pump);
+        if (ring.bytes() > KEEP_HISTORY_BYTES && !topic.isSlowToOpen() && readsHistory()) {
+            ring.dropThrough(slowest(), KEEP_HISTORY_BYTES, Long.MIN_VALUE);
+        }
         if (ring.bytes() > flows.ringBytes(isTrailing())) {
             trim();
             goOn();
@@ -321,6 +331,10 @@ final class Flow implements PageSource.Sink {
                 }
             });
         }
+    }
+
+    private boolean readsHistory() {
+        return flows.dispatcher.wallMicros() - 1000 * Stamps.toMillis(ring.head().stamp()) > HISTORY_MICROS;
     }
 
     private boolean isPatient() {
