@@ -333,8 +333,9 @@ final class Flow implements PageSource.Sink {
         }
     }
 
+    /** At first it keeps all, for the rest of a crowd that is coming back from the same place. */
     private boolean readsHistory() {
-        return flows.dispatcher.wallMicros() - 1000 * Stamps.toMillis(ring.head().stamp()) > HISTORY_MICROS;
+        return hasServedSince(flows.now() - KEEP_PAGES_MICROS) && flows.dispatcher.wallMicros() - 1000 * Stamps.toMillis(ring.head().stamp()) > HISTORY_MICROS;
     }
 
     private boolean isPatient() {

@@ -42,6 +42,26 @@ class CatchingUpTest extends Story {
         stopLoad();
     }
 
+    @Test
+    void nodesKeepFewPagesOfHistoryThatTheirReaderHasHad() {
+        start(new Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
+        for (int i = 0; i < 200; i++) {
+            writer.write(orders, "key" + i, world.noise(50_000));
+            world.runUntil(writer::isDone);
+        }
+        pass(3);
+        readSlowly(world.await(cluster.client(cluster.newHost("slow"))
+                .openReader(ReadOptions.feed("changes")
+                        .streams(0)
+                        .via(leaderOf(0).address())
+                        .from(Start.earliest())
+                        .bufferBytes(200_000))));
+        world.runFor(600_000);
+
+        // Two rings hold what the reader has yet to take. With a quarter of a second of the rest, they would have 5 MB.
+        assertThat(leaderOf(0).counter("ring_bytes")).isBetween(1L, 2_000_000L);
+    }
+
     /** Takes a change every 6 ms. */
     private void readSlowly(Reader reader) {
         Batch batch = reader.poll();

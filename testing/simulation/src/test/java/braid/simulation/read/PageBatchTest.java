@@ -2,6 +2,7 @@ package braid.simulation.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.config.NodeConfig.Tuning;
 import braid.config.NodeConfig.Policy;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.simulation.SimCluster.Plan;
@@ -12,13 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A relay sends a worker one message for all that arrives together, and waits for late streams only if it has many readers. */
+/** A relay sends a worker one message for all that arrives together, and waits for late streams only if it has many readers and little to send. */
 class PageBatchTest extends Story {
     private static final int TICK_MICROS = 20_000;
     private static final int ROUNDS = 40;
 
     /** How many pages each message had. */
     private final List<Integer> received = new ArrayList<>();
+
+    private String value = "value";
 
     @Test
     void theStreamsOfOneShardComeInOneMessage() {
@@ -49,6 +52,19 @@ class PageBatchTest extends Story {
         assertThat(received).hasSizeBetween(ROUNDS - 1, ROUNDS + 1).containsOnly(2);
     }
 
+    @Test
+    void aPageThatIsWorthAWriteDoesNotWaitForTheRestOfTheRound() {
+        start(new Plan(9, 3, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS / 2, Tuning.DEFAULT)), 30, 3);
+        value = world.noise(6_000);
+        for (int other = 0; other < 45; other++) {
+            team().via(followerOf(2)).open();
+        }
+        readAndWrite(
+                followerOf(2), cluster.replicasOf(1).stream().map(SimNode::name).toList());
+
+        assertThat(received).hasSizeBetween(2 * ROUNDS - 2, 2 * ROUNDS + 2).containsOnly(1);
+    }
+
     /** Writes to two streams in each round. Pages from the late nodes reach the relay a millisecond after the others. */
     private void readAndWrite(SimNode relay, List<String> late) {
         network.setLatency(100, 101);
@@ -67,9 +83,9 @@ class PageBatchTest extends Story {
 
     private void writeRounds() {
         for (int round = 0; round < ROUNDS; round++) {
-            writer.write(orders, keyOfStream(0), "value");
-            writer.write(orders, keyOfStream(1), "value");
-            world.runFor(TICK_MICROS);
+            writer.write(orders, keyOfStream(0), value);
+            writer.write(orders, keyOfStream(1), value);
+            world.runFor(node(0).counter("tick_micros"));
         }
     }
 }
