@@ -58,6 +58,12 @@ RULES = [
     ("keep no other log", "Raft", "log.last().leadsTo(began.after())", "true"),
     ("a kept replica is blank", "Self", "state.with(term, true, false)", "state.with(term, false, false)"),
     ("a kept replica is untrusted", "Self", "trusted = false;", ""),
+    ("vouch only to the trusted", "Leadership", "&& follower.isTrusted() && isSettled()", "&& isSettled()"),
+    ("vouch only once settled", "Leadership", "follower.isTrusted() && isSettled()", "follower.isTrusted()"),
+    ("vouch only for a majority", "Leadership", "voter == self.node || voter == follower.node", "true"),
+    ("vouch only for the saved", "Leadership", "? self.log.savedIndex() : 0", "? self.log.lastIndex() : 0"),
+    ("commit alone only the saved", "Following", "Math.min(vouched, saved())", "Math.min(vouched, matched())"),
+    ("a read asks the vouched follower", "Leadership", "follower.vouched() > self.commit() ?", "false ?"),
     ("no vote for outdated members", "Election", "self.isTrusted() || leastLog.test(last)", "true"),
 ]
 
@@ -74,11 +80,11 @@ def failures_without(rule):
         file.write_text(changed)
         output = subprocess.run(
             ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "raft", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
-             "-Dtest=AbsentVoterTest,StuckVoterTest,OtherSurvivorTest,RejoiningReplicaTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
+             "-Dtest=AbsentVoterTest,FollowerCommitTest,StuckVoterTest,OtherSurvivorTest,RejoiningReplicaTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
             cwd=copy, capture_output=True, text=True).stdout
     if "COMPILATION ERROR" in output:
         sys.exit(f"{name}: does not compile\n{output}")
-    stories = sorted(set(re.findall(r"(?:AbsentVoter|StuckVoter|OtherSurvivor|RejoiningReplica|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
+    stories = sorted(set(re.findall(r"(?:AbsentVoter|FollowerCommit|StuckVoter|OtherSurvivor|RejoiningReplica|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
     fuzz = re.search(r"(\d+) runs failed", output)
     return name, stories, fuzz.group(1) if fuzz else "0"
 

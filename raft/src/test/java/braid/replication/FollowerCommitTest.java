@@ -117,11 +117,15 @@ class FollowerCommitTest {
         long index = cluster.ledger(A).propose(Bytes.utf8("order"));
         cluster.await(() -> cluster.ledger(B).applied == index);
         cluster.wires.sift(A, B, body -> body instanceof Confirm);
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        cluster.ledger(A).replica.pauseApplying(pause);
 
         CompletableFuture<Long> seen =
                 cluster.ledger(A).replica.confirmCommitted().thenApply(leads -> leads ? cluster.ledger(A).applied : 0);
         cluster.run(20);
         cluster.wires.sift(A, B, body -> false);
+        cluster.run(200);
+        pause.complete(null);
         cluster.await(seen::isDone);
 
         assertThat(seen).isCompletedWithValue(index);
