@@ -1,14 +1,12 @@
 package braid.peer;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import braid.link.LinkProtocol.Load;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
- * that leaves room for rounds that come late: where they are all the work, a loop may be 75% busy and a machine 50%, or 60% with one node. The less of its work
+ * that leaves room for rounds that come late: where they are all the work, a loop may be 75% busy and a machine 60%. The less of its work
  * they are, the busier it may be.
  *
  * <p>How busy a node is, is measured. Which part of that is rounds cannot be, so their parts are counted and priced. A wrong price only
@@ -24,11 +22,11 @@ final class BatchInterval {
 
     private static final long LONGEST_MICROS = 40_000;
 
-    /** No commit, however slow, asks for more. */
-    private static final long LONGEST_FOR_COMMITS_MICROS = 20_000;
+    /** Only nodes that are full, or that share a machine, ask for more. Elsewhere a longer tick saves too little. */
+    static final long LONGEST_FOR_ROOM_MICROS = 20_000;
 
     /** Of so many busy nodes with one role, one may need more than the tick. */
-    private static final int NODES_FOR_A_SLOW_ONE = 5;
+    private static final int NODES_FOR_A_SLOW_ONE = 4;
 
     /** A node that needs more ticks than this gets too many messages, however few it sends. */
     private static final int MOST_TICKS_IN_A_PACE = 4;
@@ -54,8 +52,16 @@ final class BatchInterval {
     /** From here on a loop's room grows toward that. */
     private static final double LOOP_FILLS_FROM = 0.75;
 
-    /** Threads wait for cores long before a machine is full, since a round's work comes all at once. */
-    private static final double MACHINE_FULL_AT = 5.0 / 6;
+    /** A node's messages may take this part of a core, and so many times the price of the batches that it handles. */
+    private static final double CORES_FOR_MESSAGES = 0.3;
+
+    private static final int TIMES_THE_BATCHES = 3;
+
+    /** Up to here a longer tick adds nothing to the p99 of thin rounds, which wake every reader for a change or two. */
+    private static final long LONGEST_FOR_THIN_MICROS = 4_500;
+
+    /** A full node skips rounds until they are one part in so many of its work. On a slow machine they cost several times their price. */
+    private static final int LEAST_PART_IF_FULL = 64;
 
     /** Once rounds are down to one part in so many of a node's work, a longer tick would save it too little. */
     private static final int LEAST_PART_OF_WORK = 16;
@@ -70,7 +76,7 @@ final class BatchInterval {
     private static final int LEAST_PART_OF_A_CORE = 8;
 
     /** The replicas of one machine must bear a sudden load until it has been measured. Each adds this to the least tick. */
-    private static final long RESERVE_MICROS_A_REPLICA = 40;
+    private static final long RESERVE_MICROS_A_REPLICA = 32;
 
     /** The least tick for code that is not compiled yet. */
     private static final long COLD_MICROS = 14_000;
@@ -92,7 +98,7 @@ final class BatchInterval {
     static double needed(long tick, double loopBusy, double coresBusy, double roundsPart) {
         double fullness = Math.max(0, Math.min(1, loopBusy) - LOOP_FILLS_FROM) / (1 - LOOP_FILLS_FROM);
         double loop = withRoom(loopBusy, ROOM_OF_A_LOOP + fullness * (MOST_ROOM - ROOM_OF_A_LOOP), roundsPart);
-        double machine = withRoom(coresBusy / MACHINE_FULL_AT, MOST_ROOM, roundsPart);
+        double machine = withRoom(coresBusy, MOST_ROOM, roundsPart);
         return Math.min(LONGEST_MICROS, tick * Math.max(loop, machine));
     }
 
@@ -102,29 +108,33 @@ final class BatchInterval {
 
     /** Returns the next pace of a node that was so busy at the present one. It counts once it {@linkplain #isLonger is longer} than the tick. */
     static double pace(double present, double busy, double roundsPart) {
-        double load = busy * Math.min(1 / FULL_AT, LEAST_PART_OF_WORK * roundsPart);
+        double load = busy * Math.min(1 / FULL_AT, LEAST_PART_IF_FULL * roundsPart);
         return Math.min(LONGEST_MICROS, present * load * Math.sqrt(load)); // A full node has more to do than it shows.
     }
 
     /**
-     * Returns the tick for some nodes and branches: the longest that any needs, but for the neediest few nodes of each role. If the roles
-     * were counted together, all proxies could be among those few.
+     * Returns the tick for some nodes and branches: the longest that any needs, but for the neediest of each role. Of proxies those are
+     * half, since they are few, and more of them are the cure.
      */
     static long common(List<Load> loads) {
-        LongStream leasts =
-                loads.stream().mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE));
-        LongStream ofRoles = loads.stream()
-                .filter(load -> !isOfBranch(load) && load.tickMicros() > 0)
-                .collect(groupingBy(load -> load.leaders() > 0 ? 0 : load.proxyMicros() > 0 ? 1 : 2))
-                .values()
-                .stream()
-                .mapToLong(BatchInterval::neededByMost);
-        return LongStream.concat(leasts, ofRoles).max().orElse(0);
+        long least = loads.stream()
+                .mapToLong(load -> load.tickMicros() / (isOfBranch(load) ? 1 : MOST_TICKS_IN_A_PACE))
+                .max()
+                .orElse(0);
+        long leaders = neededByMost(loads, load -> load.leaders() == 1, NODES_FOR_A_SLOW_ONE);
+        long proxies = neededByMost(loads, load -> load.leaders() == 0 && load.proxyMicros() > 0, 2);
+        long others = neededByMost(loads, load -> load.leaders() == 0 && load.proxyMicros() == 0, NODES_FOR_A_SLOW_ONE);
+        return Math.max(Math.max(least, leaders), Math.max(proxies, others));
     }
 
-    private static long neededByMost(List<Load> nodes) {
-        long[] needs = nodes.stream().mapToLong(Load::tickMicros).sorted().toArray();
-        return needs[needs.length - 1 - needs.length / NODES_FOR_A_SLOW_ONE];
+    private static long neededByMost(List<Load> loads, Predicate<Load> role, int nodesForASlowOne) {
+        long[] needs = loads.stream()
+                .filter(role)
+                .mapToLong(Load::tickMicros)
+                .filter(need -> need > 0)
+                .sorted()
+                .toArray();
+        return needs.length == 0 ? 0 : needs[needs.length - 1 - needs.length / nodesForASlowOne];
     }
 
     /** A branch's head has left out its slow nodes already. */
@@ -135,12 +145,14 @@ final class BatchInterval {
     /** Returns the tick that a leader wants for its usual commit, given the price of one of its rounds. */
     static double wantedFor(CommitTimes.Median commit, long roundMicros) {
         long forDelay = Math.min(DELAYS_IN_A_TICK * commit.delayMicros(), LEAST_PART_OF_A_CORE * roundMicros);
-        return Math.min(LONGEST_FOR_COMMITS_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
+        return Math.min(LONGEST_FOR_ROOM_MICROS, Math.max(forDelay, commit.micros() / TICKS_FOR_A_COMMIT));
     }
 
-    /** Returns how busy the cores of a node count as, if it has its machine to itself. Its few threads seldom want them at once, so it may fill them. */
-    static double busyIfAlone(double coresBusy) {
-        return MACHINE_FULL_AT * coresBusy;
+    /** Returns the tick at which a round's messages are worth their price, if batches take so many cores. */
+    static double worthwhile(int messages, double batchCores) {
+        return Math.min(
+                LONGEST_FOR_THIN_MICROS,
+                messages * MESSAGE_MICROS / (CORES_FOR_MESSAGES + TIMES_THE_BATCHES * batchCores));
     }
 
     /** Returns the least tick for a machine with so many replicas, however light the load. */
