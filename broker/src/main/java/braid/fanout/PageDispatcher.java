@@ -68,7 +68,7 @@ final class PageDispatcher {
         if (flow.shortcut().isEmpty() && page.changes() > 0) { // Empty pages keep to no round.
             gather.heard(flow);
             dueBytes += page.weight();
-            if (dueBytes >= WORTH_A_WRITE_BYTES && !isFull()) {
+            if (dueBytes >= WORTH_A_WRITE_BYTES && !context.rounds().lacksCores()) {
                 gather.flushSoon();
             }
         } else if (!gather.isPending()) {
@@ -103,11 +103,6 @@ final class PageDispatcher {
     /** Returns the time as stamps show it. */
     long wallMicros() {
         return context.loop().wallMicros() + context.catalog().dates().leadMillis() * 1000;
-    }
-
-    private boolean isFull() {
-        long pace = context.rounds().paceMicros();
-        return pace > context.tickMicros() || pace >= 2 * Gather.SCARCE_FROM_MICROS;
     }
 
     private void pumpDue() {

@@ -71,6 +71,11 @@ public final class RoundMeter {
         return BatchInterval.isLonger(need.paceMicros(), tickMicros());
     }
 
+    /** Returns whether this node is full, or its machine is, with the work of others too. */
+    public boolean lacksCores() {
+        return isFull() || need.lacksCores();
+    }
+
     /** Returns how many proxies each level of the routing tree uses. */
     public int proxies() {
         return beat.proxies() > 0 ? beat.proxies() : ProxyCount.atFirst(catalog.nodes());

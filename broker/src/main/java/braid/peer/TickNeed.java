@@ -16,6 +16,9 @@ final class TickNeed {
     /** A loop that works less than this share of its time needs no tick. Reading the machine's load would only add to its cost. */
     private static final double IDLE_LOOP = 0.05;
 
+    /** From this share of a machine or a loop on, threads wait longer for their turn than a saved message would. */
+    private static final double LACKS_CORES_FROM = 0.8;
+
     private static final int COPIES = 3;
 
     private final Host host;
@@ -35,6 +38,7 @@ final class TickNeed {
     private long batches;
     private double average;
     private double pace;
+    private boolean lacksCores;
 
     /** The tick wanted for commits, or 0 if this is no busy leader. */
     private double averageForCommits;
@@ -76,6 +80,10 @@ final class TickNeed {
         return (long) pace;
     }
 
+    boolean lacksCores() {
+        return lacksCores;
+    }
+
     long reserveMicros() {
         if (Double.isNaN(replicasOfMachine)) {
             double replicas = catalog.shardMap().now().shards().size() * COPIES;
@@ -108,6 +116,7 @@ final class TickNeed {
             double withheld = isAlone && machine != null ? Math.max(0, machine.withheldCores()) / machine.cores() : 0;
             double full = isAlone ? Math.max(loop, Math.max(busy, perCore + withheld)) : loop;
             pace = BatchInterval.pace(Math.max((double) tick, pace), full, forRounds / cores);
+            lacksCores = Math.max(full, busy) >= LACKS_CORES_FROM;
             busy = Math.max(perCore, busy - withheld); // What one host withholds concerns only its node.
             if (coldPeriodsLeft > 0) { // The compilers need as much again.
                 loop *= 2;
@@ -121,6 +130,7 @@ final class TickNeed {
         } else {
             average = 0;
             pace = 0;
+            lacksCores = false;
         }
         CommitTimes.Median commit = commits.takeMedian();
         averageForCommits = hasRounds && commit != null

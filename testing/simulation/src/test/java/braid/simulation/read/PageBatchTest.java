@@ -54,7 +54,7 @@ class PageBatchTest extends Story {
 
     @Test
     void aPageThatIsWorthAWriteDoesNotWaitForTheRestOfTheRound() {
-        start(new Plan(9, 3, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS / 2, Tuning.DEFAULT)), 30, 3);
+        start(new Plan(9, 3, Policy.DEFAULT, RoutingTest.withTickOf(TICK_MICROS, Tuning.DEFAULT)), 30, 3);
         value = world.noise(6_000);
         for (int other = 0; other < 45; other++) {
             team().via(followerOf(2)).open();
@@ -85,7 +85,7 @@ class PageBatchTest extends Story {
         for (int round = 0; round < ROUNDS; round++) {
             writer.write(orders, keyOfStream(0), value);
             writer.write(orders, keyOfStream(1), value);
-            world.runFor(node(0).counter("tick_micros"));
+            world.runFor(TICK_MICROS);
         }
     }
 }
