@@ -1,12 +1,12 @@
 package braid.fanout;
 
-import braid.model.Stamps;
 import braid.host.Loop;
 import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -335,7 +335,10 @@ final class Flow implements PageSource.Sink {
 
     /** At first it keeps all, for the rest of a crowd that is coming back from the same place. */
     private boolean readsHistory() {
-        return hasServedSince(flows.now() - KEEP_PAGES_MICROS) && flows.dispatcher.wallMicros() - 1000 * Stamps.toMillis(ring.head().stamp()) > HISTORY_MICROS;
+        return hasServedSince(flows.now() - KEEP_PAGES_MICROS)
+                && flows.dispatcher.wallMicros()
+                                - 1000 * Stamps.toMillis(ring.head().stamp())
+                        > HISTORY_MICROS;
     }
 
     private boolean isPatient() {

@@ -2,8 +2,8 @@ package braid.simulation.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.config.NodeConfig.Tuning;
 import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
