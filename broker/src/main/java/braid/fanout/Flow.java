@@ -28,7 +28,7 @@ final class Flow implements PageSource.Sink {
     private static final long KEEP_SLOW_MICROS = 2_000_000;
 
     /** A flow this far behind the clock reads history. */
-    private static final long HISTORY_MICROS = 1_500_000;
+    private static final long HISTORY_MILLIS = 1_500;
 
     /** It keeps only so much of what everyone has had. History comes so fast that the rest would lengthen the collector's pauses. */
     private static final long KEEP_HISTORY_BYTES = 128 << 10;
@@ -336,9 +336,7 @@ final class Flow implements PageSource.Sink {
     /** At first it keeps all, for the rest of a crowd that is coming back from the same place. */
     private boolean readsHistory() {
         return hasServedSince(flows.now() - KEEP_PAGES_MICROS)
-                && flows.dispatcher.wallMicros()
-                                - 1000 * Stamps.toMillis(ring.head().stamp())
-                        > HISTORY_MICROS;
+                && flows.stampMillis() - Stamps.toMillis(ring.head().stamp()) > HISTORY_MILLIS;
     }
 
     private boolean isPatient() {

@@ -228,6 +228,10 @@ final class Flows {
         return context.loop().nowMicros();
     }
 
+    long stampMillis() {
+        return context.stampMillis();
+    }
+
     private long ringBudget() {
         return Math.min(context.config().tuning().ringBytes(), HeapShare.RINGS.of(context.host()));
     }
