@@ -44,7 +44,7 @@ public interface Catalog {
      *
      * @param restored if the cluster was restored instead, that stamp for every shard, or {@link #SPARED}
      * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded. If instead one shard
-     *     {@linkplain EmptyStart began empty}, such a stamp of the catalog
+     *     {@linkplain EmptyStart began empty}, the complement of such a stamp of the catalog, which no release takes for a restore
      * @param noticedIn with that, the id of the term in which each shard found that it was on copies, or 0
      * @param shift the negative of its {@link #jump}. Releases up to 0.5.0 stored 0 or more, which {@link OffsetBases} reads
      *     as they did.
@@ -132,7 +132,7 @@ public interface Catalog {
         }
 
         public Recovery beganEmptyAt(long catalogStamp) {
-            return new Recovery(shard, stamp, restored, List.of(catalogStamp), noticedIn, shift, millis);
+            return new Recovery(shard, stamp, restored, List.of(~catalogStamp), noticedIn, shift, millis);
         }
 
         boolean beganEmpty() {

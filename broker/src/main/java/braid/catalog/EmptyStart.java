@@ -59,7 +59,7 @@ public record EmptyStart(ShardRange range, long ticket) {
                 .flatMap(recovery -> RecoveredRanges.rangesEver(catalog).stream()
                         .filter(range -> range.shard() == recovery.shard())
                         .map(range ->
-                                new EmptyStart(range, recovery.recordedAt().get(0))))
+                                new EmptyStart(range, ~recovery.recordedAt().get(0))))
                 .toList();
     }
 

@@ -157,14 +157,6 @@ public record Keeping(
                 .toList();
     }
 
-    /** Returns the ids of the tables with compacted topics, or none while the cluster's version cannot record them with a loss. */
-    public static List<Integer> compactedIn(Catalog catalog) {
-        return catalog.all(KIND, "").stream()
-                .filter(each -> each.compaction != null && hasAllFields(catalog))
-                .map(Keeping::table)
-                .toList();
-    }
-
     /** Returns whether Kafka's consumers of a feed read latest values where its history is gone. */
     public static boolean isCompacted(Catalog catalog, Feed feed) {
         return feed.isTable() && of(catalog, feed.id()).compaction != null;

@@ -16,9 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -38,9 +36,6 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
 
     /** Releases up to 0.5.0 numbered the eras, and gave each so many offsets. */
     private static final long NUMBERED_ERA = 1_000_000_000_000_000L;
-
-    /** No commit falls this soon after a backup and is still there once that is restored. It allows for the nodes' clocks. */
-    private static final long LEAST_RESTORE_MILLIS = 1_000;
 
     /** Takes a stream of the feed's first layout. */
     public static OffsetBases of(Catalog catalog, Feed feed, int stream) {
@@ -124,45 +119,6 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
     /** A recovery of another shard is of one that had the stream earlier or later. */
     private static long keptBy(Recovery recovery, int shard) {
         return recovery.concerns(shard) ? recovery.keptIn(shard) : recovery.stamp();
-    }
-
-    /** Returns the bases of the losses at which the feed was a compacted topic, in order. */
-    public List<Long> renumbered(Catalog catalog, Feed feed) {
-        if (bases.isEmpty() || !feed.isPinned()) {
-            return List.of();
-        }
-        Set<Long> jumps = catalog.all(Schema.RECOVERY, "").stream()
-                .filter(forced -> forced.compacted().contains(feed.id()))
-                .map(forced -> forced.recovery().jump())
-                .collect(Collectors.toSet());
-        return IntStream.range(0, bases.size())
-                .filter(era -> jumps.contains(recoveries.get(era).jump()))
-                .mapToObj(bases::get)
-                .distinct()
-                .toList();
-    }
-
-    /**
-     * Returns whether a loss has renumbered a group's offset that was committed before anything which is lost was written. No lost record
-     * can then have hidden an older one from the group.
-     */
-    public boolean wasRenumberedSince(long committedMillis, long offset, Catalog catalog, Feed feed) {
-        long base = renumbered(catalog, feed).stream()
-                .filter(each -> each > offset)
-                .findFirst()
-                .orElse(-1L);
-        return base > 0
-                && recoveries.subList(bases.indexOf(base), bases.lastIndexOf(base) + 1).stream()
-                        .allMatch(loss -> committedMillis <= keptThroughMillis(loss, catalog));
-    }
-
-    /** A backup is of one moment, though an idle shard's last stamp is older. */
-    private static long keptThroughMillis(Recovery loss, Catalog catalog) {
-        return loss.restored().stream()
-                .filter(stamp -> stamp != Recovery.SPARED)
-                .max(Long::compare)
-                .map(last -> catalog.dates().millisOf(last) + LEAST_RESTORE_MILLIS)
-                .orElseGet(() -> catalog.dates().millisOf(loss.stamp()));
     }
 
     /** Returns the base of the changes that are saved from now on. */

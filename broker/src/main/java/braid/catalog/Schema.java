@@ -9,7 +9,6 @@ import braid.model.Layout;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Token;
-import braid.wire.Since;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -318,7 +317,6 @@ public final class Schema {
      *
      * @param keepsAll whether release 0.6.0 took a second survivor for proof that nothing was lost
      * @param ofChanges the recovery {@linkplain Catalog.Recovery#ofChanges as it bears on changes}, or null if that is the same
-     * @param compacted the tables whose topics were compacted. It holds for all recoveries with the same jump, and the first of them has it
      */
     public record Forced(
             int number,
@@ -327,32 +325,20 @@ public final class Schema {
             List<Integer> missing,
             long ticket,
             boolean keepsAll,
-            Catalog.@Nullable Recovery ofChanges,
-            @Since(9) List<Integer> compacted) {
+            Catalog.@Nullable Recovery ofChanges) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
-            this(number, recovery, survivor, missing, ticket, false, null, List.of());
+            this(number, recovery, survivor, missing, ticket, false, null);
         }
 
         public Forced numbered(int other) {
-            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges, compacted);
-        }
-
-        public Forced withCompacted(List<Integer> tables) {
-            return new Forced(number, recovery, survivor, missing, ticket, keepsAll, ofChanges, tables);
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges);
         }
 
         /** Notes how the recovery bears on changes. That follows from the map of this moment, and must not change with it. */
         public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
             Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
             return new Forced(
-                    number,
-                    recovery,
-                    survivor,
-                    missing,
-                    ticket,
-                    keepsAll,
-                    narrowed.equals(recovery) ? null : narrowed,
-                    compacted);
+                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed);
         }
     }
 

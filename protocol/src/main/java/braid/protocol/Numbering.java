@@ -5,7 +5,6 @@ import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.Offset;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -18,24 +17,14 @@ import java.util.List;
  * <p>A shard that loses changes after it has ended leaves a {@link Gap}, since its successors still count those. Offsets follow the
  * counts, and skip it. Positions stay dense: those before a gap are raised by its size, so none changes when retention passes it.
  *
- * <p>A consumer of a compacted topic is spared the records that later ones have replaced, and a loss may take those later ones. So there
- * a loss <em>renumbers</em> all records, and a consumer may {@linkplain #resumedAt resume} at an older offset only at either end of what was kept.
- *
  * @param recoveries how many forced recoveries the cluster had had
  * @param first what the first era adds to a position
  * @param eras the count at which each later era begins
  * @param bases what each of those adds. The recoveries of one command share theirs.
  * @param deletedBelow if a recovery has given new offsets to records that DeleteRecords had removed, the offset after them, or else 0
- * @param renumbered those of the bases that apply to the earlier positions too, in order
  */
 public record Numbering(
-        int recoveries,
-        long first,
-        List<Long> eras,
-        List<Long> bases,
-        List<Gap> gaps,
-        long deletedBelow,
-        List<Long> renumbered) {
+        int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow) {
     /** The counts from one up to another, which no change has. */
     public record Gap(long from, long to) {}
 
@@ -43,7 +32,7 @@ public record Numbering(
     private static final long COUNTED_BACK = LEAST_JUMP / 10_000;
 
     public Numbering(int recoveries, long first, List<Long> eras, List<Long> bases) {
-        this(recoveries, first, eras, bases, List.of(), 0, List.of());
+        this(recoveries, first, eras, bases, List.of(), 0);
     }
 
     /** Returns the position after so many changes, of which the gaps' are lost. */
@@ -71,12 +60,11 @@ public record Numbering(
                 answer.eras(),
                 answer.bases(),
                 answer.gaps(),
-                answer.deletedBelow(),
-                answer.renumbered());
+                answer.deletedBelow());
     }
 
     public Numbering withDeletedBelow(long offset) {
-        return new Numbering(recoveries, first, eras, bases, gaps, offset, renumbered);
+        return new Numbering(recoveries, first, eras, bases, gaps, offset);
     }
 
     /** Returns the offset of the change that follows a position. */
@@ -86,7 +74,7 @@ public record Numbering(
         while (era > 0 && eras.get(era - 1) > count) {
             era--;
         }
-        return Math.max(baseOf(era), renumbered.isEmpty() ? 0 : renumbered.get(renumbered.size() - 1)) + count;
+        return baseOf(era) + count;
     }
 
     /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
@@ -111,9 +99,8 @@ public record Numbering(
             if (position > kept) {
                 throw unsafe(offset, kept == Offset.NONE ? kept : positionAt(kept, gaps));
             }
-            long lowest = renumbered.contains(baseOf(era)) ? 0 : start;
-            if (position >= Math.max(0, lowest - COUNTED_BACK) && lowest <= kept) {
-                return positionAt(Math.max(position, lowest), gaps);
+            if (position >= Math.max(0, start - COUNTED_BACK) && start <= kept) {
+                return positionAt(Math.max(position, start), gaps);
             }
             kept = Math.min(kept, start);
             start = Long.MAX_VALUE;
@@ -121,35 +108,8 @@ public record Numbering(
         throw unsafe(offset, Offset.NONE);
     }
 
-    /** Returns the offset that a consumer's own has become. Throws if the consumer may lack a key that only earlier offsets have now. */
-    public long resumedAt(long offset) {
-        if (offset <= 0 || !isRenumbered(offset)) {
-            return offset;
-        }
-        long position = positionOf(offset);
-        long base =
-                renumbered.stream().filter(each -> each > offset).findFirst().orElseThrow();
-        long kept = Collections.min(eras.subList(bases.indexOf(base), bases.lastIndexOf(base) + 1));
-        if (position > positionAt(0, gaps) && position < positionAt(kept, gaps)) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_EXPIRED,
-                    ("Offset %d is from before a forced recovery or a restore. The topic is compacted, so this reader may have been spared records"
-                                    + " whose replacements are lost. Empty your copy, and read from the beginning. If the copy is older than what was lost, seek to %d.")
-                            .formatted(offset, offsetAt(position)));
-        }
-        return offsetAt(position);
-    }
-
-    private boolean isRenumbered(long offset) {
-        return !renumbered.isEmpty() && offset < renumbered.get(renumbered.size() - 1);
-    }
-
-    /** Returns how many positions had lower offsets than one when that was given out, even if it lies in a gap. */
+    /** Returns how many positions have lower offsets than one, even if that lies in a gap. */
     public long positionsBelow(long offset) {
-        if (isRenumbered(offset)) {
-            return new Numbering(recoveries, first, eras, bases, gaps, 0, renumbered.subList(0, renumbered.size() - 1))
-                    .positionsBelow(offset);
-        }
         long low = positionAt(0, gaps);
         long high = positionAt(offset, gaps);
         while (low < high) {
@@ -165,7 +125,7 @@ public record Numbering(
 
     /** Returns how many positions are deleted, given the offset that the catalog has for that. */
     public long positionsDeleted(long recordedOffset) {
-        return Math.max(positionsBelow(recordedOffset), positionsBelow(deletedBelow));
+        return positionsBelow(Math.max(recordedOffset, deletedBelow));
     }
 
     /** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
@@ -184,21 +144,7 @@ public record Numbering(
 
     /** A record batch cannot span the jump before an era, nor a gap. */
     public boolean beginsEra(long position) {
-        return !(eras.isEmpty() && gaps.isEmpty())
-                && (offsetAfter(position) != offsetAfter(position - 1) + 1 || keptEndAfter(position - 1) == position);
-    }
-
-    /**
-     * Returns the next position at which a consumer may have an offset that was renumbered. No batch may span it, since the consumer
-     * would take the earlier records for new.
-     */
-    public long keptEndAfter(long position) {
-        long next = Long.MAX_VALUE;
-        for (int era = 0; !renumbered.isEmpty() && era < eras.size(); era++) {
-            long kept = positionAt(eras.get(era), gaps);
-            next = kept > position ? Math.min(next, kept) : next;
-        }
-        return next;
+        return !(eras.isEmpty() && gaps.isEmpty()) && offsetAfter(position) != offsetAfter(position - 1) + 1;
     }
 
     private long baseOf(int era) {

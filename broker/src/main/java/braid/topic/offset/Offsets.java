@@ -217,12 +217,11 @@ public final class Offsets {
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         DeletedRecords deletions = DeletedRecords.of(context.catalog(), feed.id());
-        List<Long> renumbered = bases.renumbered(context.catalog(), feed);
         CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream()
                         .map(recovery -> keptBy(recovery, recoveries))
                         .toList())
                 .thenApply(eras ->
-                        new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0, renumbered))
+                        new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0))
                 .thenCompose(plain -> new RenumberedDeletions(counts, eraStarts, recoveries, deletions)
                         .addTo(plain, bases.recoveries(), this::trimmedThrough));
         long deletedBelow = deletions.offsetIn(stream);
@@ -240,7 +239,7 @@ public final class Offsets {
             case DELETABLE ->
                 numbering.thenCompose(known -> within((first, last) -> lastBefore(
                         Numbering.countAt(
-                                Math.max(known.positionsDeleted(deletedBelow), known.positionsBelow(request.given())),
+                                known.positionsDeleted(Math.max(deletedBelow, request.given())),
                                 gaps),
                         request.position().stamp(),
                         first,
@@ -269,8 +268,7 @@ public final class Offsets {
                     !isDeleted && point.isTrimmedBySize,
                     request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
                     gaps,
-                    known.deletedBelow(),
-                    renumbered);
+                    known.deletedBelow());
         });
     }
 

@@ -8,7 +8,6 @@ import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
-import braid.catalog.Keeping;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -188,11 +187,7 @@ public final class ShardRecovery {
                 int shard = step.shard();
                 draft.put(
                         new Forced(0, recoveryBy(step, shift), step.survivor(), step.missing(), 0)
-                                .amid(catalog.shardMap(), this::hasNotBegun)
-                                .withCompacted(
-                                        number == catalog.recoveries().size()
-                                                ? Keeping.compactedIn(catalog)
-                                                : List.of()),
+                                .amid(catalog.shardMap(), this::hasNotBegun),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

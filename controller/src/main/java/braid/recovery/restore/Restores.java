@@ -6,7 +6,6 @@ import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryId;
-import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Folder;
 import braid.catalog.Schema.Forced;
@@ -316,7 +315,6 @@ public final class Restores {
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket)
-                            .withCompacted(Keeping.compactedIn(catalog))
                             .amid(
                                     catalog.shardMap(),
                                     shard -> !(starts.containsKey(shard)

@@ -4,7 +4,6 @@ import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.EmptyStart;
 import braid.catalog.Keeping;
-import braid.catalog.OffsetBases;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -249,17 +248,6 @@ public final class FrontendContext {
                 ? CompletableFuture.completedFuture(false)
                 : now().thenApply(now ->
                         now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
-    }
-
-    /** See {@link OffsetBases#wasRenumberedSince}. The answer comes on the loop. */
-    public CompletableFuture<Boolean> wasRenumberedSince(long committedMillis, long offset, Feed feed, int stream) {
-        if (recoveries == 0 || !feed.isPinned()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        Catalog catalog = shared.node.context().catalog();
-        return atNode(() -> CompletableFuture.completedFuture(OffsetBases.of(catalog, feed, stream)
-                        .wasRenumberedSince(committedMillis, offset, catalog, feed)))
-                .whenCompleteAsync((found, failure) -> {}, loop);
     }
 
     /** See {@link EmptyStart#requireNoneIn}. The answer comes on the loop. */

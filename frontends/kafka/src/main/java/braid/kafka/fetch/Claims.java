@@ -88,7 +88,7 @@ public final class Claims {
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         return claim(call, name, offset).thenCompose(claim -> {
-            RecordDeletion.requireKept(call.broker(), claim, claim.numbering.resumedAt(offset));
+            RecordDeletion.requireKept(call.broker(), claim, offset);
             return claim.isBeginningAfterALoss(offset) && call.context().isCompacted(claim.feed)
                     ? call.context()
                             .requireNoEmptyStart(claim.feed, claim.stream)

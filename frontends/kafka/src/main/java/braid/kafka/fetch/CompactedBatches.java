@@ -7,9 +7,7 @@ import braid.model.Stamps;
 import braid.protocol.CompactedProtocol.CompactedPage;
 import braid.protocol.Numbering;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayDeque;
 
 /**
@@ -17,9 +15,6 @@ import java.util.ArrayDeque;
  * page follows gets a chunk without bytes, or at the partition's end an empty batch, by which consumers reach that end.
  */
 final class CompactedBatches {
-    /** Its buffers need no release. */
-    private static final ByteBufAllocator ON_HEAP = new UnpooledByteBufAllocator(false, true);
-
     private final Partition partition;
     private final Encoder encoder;
     private final CompactedPage page;
@@ -40,20 +35,10 @@ final class CompactedBatches {
         for (long position = from; position < page.reached(); ) {
             Chunk next = partition.chunkAfter(position);
             if (next == null || position < next.start()) {
-                long limit = Math.min(page.reached(), partition.numbering.keptEndAfter(position));
-                next = batches.encode(position, next == null ? limit : Math.min(limit, next.start()));
+                next = batches.encode(position, next == null ? page.reached() : Math.min(page.reached(), next.start()));
                 partition.add(next);
             }
             position = next.end();
-        }
-    }
-
-    /** Takes a consumer at the end to the offset that a loss has given it, or it would wait to reach that end until a record comes. */
-    static void moveOn(Partition partition, long offset, Chunks into) {
-        long end = partition.numbering.resumedAt(offset);
-        if (end > offset) {
-            ByteBuf bare = partition.cache.encoder.finish(end - 1, ON_HEAP);
-            into.offer(new Chunk(partition.end(), partition.end(), Stamps.NONE, bare, 0), partition.cache);
         }
     }
 

@@ -330,9 +330,6 @@ public final class Fetch {
                 try {
                     item.isWithheld = false;
                     item.partition.read(item.position, item.chunks, encodes);
-                    if (takesBare && item.position == item.partition.end()) {
-                        CompactedBatches.moveOn(item.partition, item.asked.offset, item.chunks);
-                    }
                     start = item.partition.logStart.offset();
                     end = item.place.endToReport();
                     if (end == FetchPosition.UNKNOWN && (item.chunks.bytesAtHand() > 0 || item.chunks.isCutShort())) {

@@ -255,7 +255,6 @@ final class OffsetFetches {
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
                     return Futures.all(partitions.stream()
                                     .map(new StartOffsets(
-                                            call.context(),
                                             call.caller(),
                                             call.client(),
                                             record.start(),

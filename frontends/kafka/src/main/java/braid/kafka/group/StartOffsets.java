@@ -18,12 +18,10 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
-import braid.server.FrontendContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * @param ticket says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
 record StartOffsets(
-        FrontendContext context,
         Caller caller,
         long reader,
         KafkaStart declared,
@@ -84,7 +81,6 @@ record StartOffsets(
     CompletableFuture<Start> of(int partition) {
         long lostAfter = past == null ? ticket.lostAfter() : Math.min(ticket.lostAfter(), past.lostAfter);
         return byRecord(partition)
-                .thenCompose(start -> renumbered(partition, start))
                 .thenCompose(start -> isUsable(committed.get(partition))
                                 || declared != KafkaStart.UNDECLARED
                                 || start.equals(Start.ZERO)
@@ -93,24 +89,6 @@ record StartOffsets(
                         ? completedFuture(start)
                         : caller.outages.either(
                                 feed, partition, () -> afterALoss(partition, start, lostAfter), Outages::refusal));
-    }
-
-    /** A fetch refuses an offset that a loss has renumbered, since it cannot tell when the consumer got there. A commit has its date. */
-    private CompletableFuture<Start> renumbered(int partition, Start start) {
-        KafkaOffset stored = committed.get(partition);
-        if (stored == null || start.offset <= 0 || !exists(partition)) {
-            return completedFuture(start);
-        }
-        Supplier<CompletableFuture<Start>> lookup = () -> caller.offset(feed, partition, Goal.RECENT, 0)
-                .thenApply(Numbering::of)
-                .thenApply(now -> new Start(now.offsetAt(now.positionOf(start.offset)), start.isFirst))
-                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
-                        ? completedFuture(start)
-                        : CompletableFuture.failedFuture(failure));
-        return context.wasRenumberedSince(stored.reachedAt(), start.offset, feed, partition)
-                .thenCompose(isSound -> isSound
-                        ? caller.outages.either(feed, partition, lookup, Outages::refusal)
-                        : completedFuture(start));
     }
 
     /** A declaration gives an offset in each partition that one topic has. The topic may have gained others, or a loss have taken it. */

@@ -139,7 +139,7 @@ final class CompactedTopicsTest extends Story {
         cluster.nodes.forEach(node -> node.host.kill());
         cluster.nodes.forEach(SimNode::restart);
         assertThat(later).isGreaterThan(KafkaProtocol.LEAST_JUMP);
-        assertThat(topic.readAll(0).offsets).containsExactly(later - 2, later - 1, later);
+        assertThat(topic.readAll(0).offsets).containsExactly(1L, 2L, later);
     }
 
     @Test

@@ -24,6 +24,7 @@ final class EmptyStartTest extends TopicStory {
         create("cleanup.policy=compact");
         write("a=1", "b=1");
         loseItsShard();
+        assertThat(node(0).node().context().catalog().wasRestoredAfter(1, 0)).isFalse();
         write("a=2");
 
         assertThat(readFromTheBeginning()).isEqualTo(new Fetched(List.of(), Errors.TOPIC_AUTHORIZATION_FAILED));

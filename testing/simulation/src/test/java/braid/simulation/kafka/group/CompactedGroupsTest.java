@@ -13,7 +13,6 @@ import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
-import braid.protocol.KafkaProtocol;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import java.time.Duration;
@@ -112,27 +111,6 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
     }
 
-    @Test
-    void aGroupThatABackupRestoresResumesAtItsRecordsNewOffset() {
-        restoreAGroupAt(1);
-
-        assertThat(starts(PRICES).get(0)).isGreaterThan(KafkaProtocol.LEAST_JUMP);
-        assertThat(starts(PRICES).get(0) % KafkaProtocol.SHIFT_STEP).isEqualTo(1);
-    }
-
-    @Test
-    void anOldOffsetThatIsCommittedAfterALossIsNotVouchedFor() {
-        restoreAGroupAt(1);
-
-        commit(PRICES, "", 2, 0);
-
-        assertThat(starts(PRICES)).containsExactly(2L, 0L);
-        kafka.introduceAs("");
-        kafka.close();
-        join(PRICES);
-        assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
-    }
-
     @ExpectedToFail
     void aConsumerWithoutAGroupIsToldOfATombstoneThatItHasMissed() {
         startWith(new CompactionRules(0, FOR_EVER));
@@ -150,19 +128,6 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         assertThat(answer.responses().get(0).partitions().get(0).errorCode())
                 .as(ExpectedToFail.SYMPTOM)
                 .isNotZero();
-    }
-
-    private void restoreAGroupAt(long offset) {
-        startWith(new CompactionRules(FOR_EVER, FOR_EVER));
-        write("a=1", "b=1", "c=1");
-        pass(PAST_HISTORY);
-        commit(PRICES, "", offset, 0);
-        var copies = backUp();
-        pass(PAST_HISTORY);
-        restore(copies, Duration.ZERO);
-        world.await(cluster.operator.groups().resume(group));
-        pass(3);
-        connectAsJava();
     }
 
     private List<Errors> errors() {
