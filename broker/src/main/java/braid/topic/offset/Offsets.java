@@ -220,8 +220,7 @@ public final class Offsets {
         CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream()
                         .map(recovery -> keptBy(recovery, recoveries))
                         .toList())
-                .thenApply(eras ->
-                        new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0))
+                .thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0))
                 .thenCompose(plain -> new RenumberedDeletions(counts, eraStarts, recoveries, deletions)
                         .addTo(plain, bases.recoveries(), this::trimmedThrough));
         long deletedBelow = deletions.offsetIn(stream);
@@ -238,9 +237,7 @@ public final class Offsets {
             case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
             case DELETABLE ->
                 numbering.thenCompose(known -> within((first, last) -> lastBefore(
-                        Numbering.countAt(
-                                known.positionsDeleted(Math.max(deletedBelow, request.given())),
-                                gaps),
+                        Numbering.countAt(known.positionsDeleted(Math.max(deletedBelow, request.given())), gaps),
                         request.position().stamp(),
                         first,
                         last)));
