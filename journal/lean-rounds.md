@@ -1,7 +1,7 @@
 # Lean rounds
 
 **Problem.** A round costs about the same however little is in it. On 48 nodes its 16 replica sets take 100 ms of the loops' time, which forces a tick of 12 ms. A commit took 2.1 ms on three nodes, where the floor is 0.5, and a write 4.1 µs of CPU.
-The aim was a p99 of 10 ms on three nodes and 20 on 48, and twice the ceiling. **These changes do not get there.** They take 6 to 8% off a round, and a sixth off the nodes' garbage. The rest of this entry is what stands in the way.
+The aim was a p99 of 10 ms on three nodes and 20 on 48, and twice the ceiling. **These changes do not get there.** They take 5 to 10% off a round's CPU time, and the nodes collect about a fifth less often. The rest of this entry is what stands in the way.
 
 Figures are from virtual machines of 32 cores, and every delivery was right. *Quiet* runs had a machine to themselves. *Twins* are small clusters that run at the same moment on the same busy cores; their CPU times agree to about 2%, and their waits say nothing.
 [The tools and patches](../experiments/lean-rounds/README.md) are kept.
@@ -28,7 +28,7 @@ So the disk is a quarter to a third. Most of the rest is waking a thread, or wai
 | For a replica set and round, on 18 nodes | Counted | The least |
 | --- | --- | --- |
 | Syncs | 2.2 | 2 |
-| Turns of the three loops that flush replicas, without idle ticks | About 5 | 4 |
+| Turns of the three loops that flush replicas, without idle ticks | About 6 | 4 |
 | Times that a loop wakes, also for proxies and readers | 16 | Not counted |
 | Loop time for each of those | 240 µs | |
 
@@ -63,6 +63,9 @@ The first seven, in quiet runs in turn. Cells have p50 / p99 in ms, then the cor
 | 48 nodes, 10 ms | 16.1 / 40.7, 13.8, 10.7; and 43 / 211 with 3 cores withheld | 15.9 / 42.2, 13.1, 10.0 |
 | 1,500,000 writes a second, one team | 26.5 / 42.5, 6.10 | 25.1 / 42.0, 5.88 |
 
+The last three were not timed against a build without them on a quiet machine: the series that was meant to ran the same code on both sides. With them, an idle cluster of 48 took 1.78 and 1.69 cores.
+Release 0.7.0 had 1.73 on another day, so **its idle cost is not taken back.**
+
 ## What lost
 
 | Idea | Result |
@@ -76,10 +79,22 @@ The first seven, in quiet runs in turn. Cells have p50 / p99 in ms, then the cor
 | Fewer shards | Twins of six nodes: the loops took 0.83 cores with 12 shards, and 0.77 with 6. |
 
 **The gain of one log is that of one leader.** With two shards, and so one leader for each replica set, those loops took 0.47 cores, and the journals half as much.
+So one leader for all twelve shards of three nodes [was tried again](one-leader.md), now that a batch is cheaper and the followers merge. These are quiet runs of Tidewell.
+
+| | p50 / p99, ms | The median second's p99 | Server cores | Busiest loop |
+| --- | --- | --- | --- | --- |
+| Three leaders, 3 ms | 7.4 / 17.7; 7.2 / 15.7 | 16.1; 15.6 | 6.6; 6.4 | 75%; 74% |
+| The same with six socket threads, not three | 7.2 / 15.0 | 14.1 | 6.9 | 75% |
+| **One leader, 3 ms** | 7.1 / 14.7 | 14.0 | **5.2** | 62% |
+| One leader, 2 ms | 6.9 / 17.4 | 17.0 | 7.9 | 84% |
+| Three leaders, at the measured tick of 4 ms | 7.6 / 13.6 | 13.3 | 4.8 | 68% |
+
+One leader no longer loses: at the same tick it saves a fifth of the cores. But its wait is no shorter than that of the default, in single runs, and a small cluster would depend on lending shards for its highest rate. It was not adopted.
+"Committed and applied" still takes 1.8 to 2.1 ms in these rows, and 2.5 at 2 ms.
 
 ## What stands in the way
 
-- **Of a round on 48 nodes: cold code in 48 processes.** Only the optimising compiler took a third off, and it costs each node over ten seconds of CPU.
+- **Of a round on 48 nodes: cold code in 48 processes.** Only the optimising compiler took a third off, and after 30 s it still takes back nearly as much.
 - **Of the ceiling: compression.** At 900,000 writes a second zstd has 21% of the nodes' time, all on leaders, the rest of encoding 10%, sockets 15%, three applies 12%, and the scrub 6%. The scrub must read twice what is written once retention is reached.
   Compressing on followers would triple the bytes between replicas, and on separate servers bytes cost more than zstd does. So the leading [is spread](followers-serve.md) instead.
 - **Of the p99 on three nodes: pauses.** The nodes stop for 6 ms about once a second in all, of which copying 33 MB takes half. The benchmark's own process stops for 9 ms every two seconds.
