@@ -6,6 +6,7 @@ import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,12 @@ final class Flow implements PageSource.Sink {
 
     /** One that is slow to open keeps them longer, and itself too. A reader of HTTP pages leaves after each. */
     private static final long KEEP_SLOW_MICROS = 2_000_000;
+
+    /** A flow this far behind the clock reads history. */
+    private static final long HISTORY_MILLIS = 1_500;
+
+    /** It keeps only so much of what everyone has had. History comes so fast that the rest would lengthen the collector's pauses. */
+    private static final long KEEP_HISTORY_BYTES = 128 << 10;
 
     private static final long MAX_PATIENCE_MICROS = 5_000_000;
 
@@ -253,6 +260,9 @@ final class Flow implements PageSource.Sink {
 
     void pump() {
         subscribers().forEach(Subscriber::pump);
+        if (ring.bytes() > KEEP_HISTORY_BYTES && !topic.isSlowToOpen() && readsHistory()) {
+            ring.dropThrough(slowest(), KEEP_HISTORY_BYTES, Long.MIN_VALUE);
+        }
         if (ring.bytes() > flows.ringBytes(isTrailing())) {
             trim();
             goOn();
@@ -321,6 +331,12 @@ final class Flow implements PageSource.Sink {
                 }
             });
         }
+    }
+
+    /** At first it keeps all, for the rest of a crowd that is coming back from the same place. */
+    private boolean readsHistory() {
+        return hasServedSince(flows.now() - KEEP_PAGES_MICROS)
+                && flows.stampMillis() - Stamps.toMillis(ring.head().stamp()) > HISTORY_MILLIS;
     }
 
     private boolean isPatient() {
