@@ -40,6 +40,11 @@ final class PeerTransport implements Transport {
     }
 
     @Override
+    public boolean answers(int node) {
+        return peers.answering().contains(node);
+    }
+
+    @Override
     public boolean isGone(int node) {
         return peers.isGone(node);
     }

@@ -23,6 +23,10 @@ import java.util.function.Supplier;
 final class Contact {
     private static final int HEARTBEAT_TICKS = 4;
     private static final int SILENT_TICKS = 14;
+
+    /** A node that is just back, and whose link answers, is more likely busy than lost again. */
+    private static final int SILENT_TICKS_AGAIN = 40;
+
     private static final long MESSAGE_BYTES = 2 << 20;
 
     /** How long, and up to what size, Raft messages that are sent at leisure may wait for each other. */
@@ -160,7 +164,7 @@ final class Contact {
         // The answer to a greeting may have gone out before the connection back was up.
         messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
         boolean isQueued = ticksSinceHeard > HEARTBEAT_TICKS && echo != 0 && transport.isArriving(node);
-        if (echo != 0 && !isQueued && ++ticksSinceHeard >= SILENT_TICKS) {
+        if (echo != 0 && !isQueued && ++ticksSinceHeard >= SILENT_TICKS && !mayBeBusy()) {
             lose();
         }
     }
@@ -321,6 +325,10 @@ final class Contact {
             ticksSinceSent = 0;
             transport.send(node, message);
         }
+    }
+
+    private boolean mayBeBusy() {
+        return catchUpTicksLeft > 0 && ticksSinceHeard < SILENT_TICKS_AGAIN && transport.answers(node);
     }
 
     private boolean outlivesAllOthers(PeerMessage answer) {
