@@ -39,13 +39,15 @@ public final class KeptSegments {
 
     private final NavigableMap<Integer, Long> retiredSizes = new TreeMap<>();
     private final NavigableSet<Integer> inUse = new TreeSet<>(List.of(NONE));
+    /** The lowest id of each deletion that is under way. */
+    private final NavigableSet<Integer> deleting = new TreeSet<>();
+
     private long segmentBytes;
     private long leastBytesPerSecond = Long.MAX_VALUE;
     private long retiredBytes;
     private int lastId;
     private int lastTaken;
     private int evictedThrough;
-    private int deleting;
     private @Nullable SegmentFile ready;
     private boolean preparing;
     private boolean worthwhile;
@@ -121,8 +123,8 @@ public final class KeptSegments {
         unwanted.values().forEach(size -> retiredBytes -= size);
         unwanted.clear();
         if (!ids.isEmpty()) {
-            deleting++;
-            run(() -> delete(ids), done -> deleting--);
+            deleting.add(ids.get(0));
+            run(() -> delete(ids), done -> deleting.remove(ids.get(0)));
         }
     }
 
@@ -138,7 +140,7 @@ public final class KeptSegments {
     }
 
     boolean hasAnyThrough(int id) {
-        return inUse.first() <= id || retiredSizes.floorKey(id) != null || deleting > 0;
+        return inUse.first() <= id || retiredSizes.floorKey(id) != null || deleting.floor(id) != null;
     }
 
     long segmentBytes() {

@@ -154,6 +154,32 @@ class JournalTest {
     }
 
     @Test
+    void aPurgeAwaitsTheDeletionOfItsOwnKeptSegmentsAndOfNoLaterOnes() {
+        journal.kept().allow(SEGMENT, 0);
+        for (int i = 0; i < 3; i++) {
+            leaveAllSegments();
+        }
+        BooleanSupplier isDone = journal.purgeAll();
+        leaveAllSegments();
+        journal.kept().deleteBefore(KeptSegments.NONE);
+        assertThat(isDone.getAsBoolean()).isFalse();
+
+        leaveAllSegments();
+        assertThat(journal.kept().oldestRetired()).isNotEqualTo(KeptSegments.NONE);
+        journal.kept().deleteBefore(KeptSegments.NONE);
+
+        assertThat(isDone.getAsBoolean()).isTrue();
+    }
+
+    private void leaveAllSegments() {
+        save("record");
+        journal.purge();
+        world.runFor(Duration.ofSeconds(1));
+        journal.releaseBefore(journal.releaseWanted());
+        world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
     void aFullDiskDelaysASyncUntilThereIsRoom() throws IOException {
         disk.fill(0);
         String large = "x".repeat(5 * SEGMENT);
