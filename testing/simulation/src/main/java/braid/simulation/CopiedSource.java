@@ -104,6 +104,14 @@ final class CopiedSource {
         return rows.size();
     }
 
+    /** Returns whether a refusal tells of changes that a moved shard has lost. The manual then has a program accept the loss. */
+    boolean isGap(ErrorCode why, String message) {
+        return why == ErrorCode.NOT_FOUND
+                && message.contains("may have been lost with shard")
+                && cluster.history.loss() != null
+                && cluster.plan.hasMoves();
+    }
+
     /** Checks why a program's writer has ended, and returns whether the program opens the name again. */
     boolean comesBackAfter(ErrorCode why) {
         boolean isPassing = why.isRetryable() || (why == ErrorCode.WRITER_FORGOTTEN && cluster.history.loss() != null);

@@ -130,8 +130,21 @@ final class SimCopier {
         }
         writer = null;
         log.accept(host + " is told " + why.code() + ": " + why.getMessage());
-        if (source.comesBackAfter(why.code())) {
+        if (source.isGap(why.code(), String.valueOf(why.getMessage()))) {
+            acceptLoss();
+        } else if (source.comesBackAfter(why.code())) {
             host.loop().schedule(random.nextLong(500_000), this::open);
         }
+    }
+
+    private void acceptLoss() {
+        if (retired) {
+            return;
+        }
+        Futures.whenDone(
+                host.loop(), client.namedWriters().acceptLoss(CopiedSource.WRITER), done -> open(), refusal -> {
+                    check(refusal.isRetryable(), "A loss could not be accepted", refusal);
+                    acceptLoss();
+                });
     }
 }

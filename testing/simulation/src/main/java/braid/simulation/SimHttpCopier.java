@@ -32,7 +32,7 @@ final class SimHttpCopier {
         this.http = new SimHttp(cluster, "http-copier");
         this.impatientProxy = new SimHttp(cluster, "proxy");
         this.host = http.host;
-        host.loop().execute(this::open);
+        host.loop().execute(() -> open(false));
     }
 
     /** Has it go on until it is fenced, and then stay away. */
@@ -40,12 +40,12 @@ final class SimHttpCopier {
         retired = true;
     }
 
-    private void open() {
+    private void open(boolean acceptsLoss) {
         if (retired) {
             return;
         }
         Consumer<Opened> judge = source.onOpening();
-        http.call("POST /v1/writers/" + CopiedSource.WRITER + "/open", "", answer -> {
+        http.call("POST /v1/writers/" + CopiedSource.WRITER + (acceptsLoss ? "/open?accept_loss=true" : "/open"), "", answer -> {
             check(SimHttp.errorIn(answer) == null, "A name could not be opened", answer);
             Bytes position = Bytes.utf8(answer.required("position").asText());
             Opened found = new Opened(
@@ -100,8 +100,9 @@ final class SimHttpCopier {
     private void onEnded(ErrorCode why, JsonNode answer) {
         log.accept(host + " is told " + answer);
         boolean hasLostACheckpoint = why == ErrorCode.CONFLICT && cluster.history.loss() != null;
-        if (hasLostACheckpoint || source.comesBackAfter(why)) {
-            host.loop().schedule(cluster.random().nextLong(500_000), this::open);
+        boolean isGap = source.isGap(why, answer.toString());
+        if (isGap || hasLostACheckpoint || source.comesBackAfter(why)) {
+            host.loop().schedule(cluster.random().nextLong(500_000), () -> open(isGap));
         }
     }
 }
