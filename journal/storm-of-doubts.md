@@ -114,7 +114,11 @@ that each have nearly three times the work they can do. None of these helped bey
 | Instead, a full node's own pace of up to 250 ms | 3.3, 4.0, 5.2, 2.6 |
 | Instead, running all queued tasks before reading again | 3.1, 6.4, 3.6, 3.5 |
 
+These runs are chaotic: a small change moves a seed's figure by a second either way, and `OverloadTest` has one seed. Three slow hosts showed that too. Their writers went back to a proxy 5 s after
+leaving it, which cannot give a normal p99 within 5 s, so that is now 3 s. With three seeds the recovery went from 7, 0 and 1 s to 0, 0 and 3 s, and the longest wait from 1.3, 2.4 and 0.3 s to 1.3, 3.3 and 0.3.
+
 ## Costs
 
+- A client tries a node that stays slow every 3 s, instead of every 5.
 - A second fault within a spell takes 0.6 to 0.9 s to notice, also for the callers of a node in one. While a node is silent, its neighbours stay in a spell, and act on no jam.
 - A third slow node in 15 s waits for its mark.

@@ -16,7 +16,9 @@ final class Route {
     private static final int IMMEDIATE_MOVES = 2;
     private static final long PAUSE_STEP_MICROS = 5_000;
     private static final long MAX_PAUSE_MICROS = 250_000;
-    private static final long DETOUR_MICROS = 5_000_000;
+
+    /** As long as a spell of trouble. Until its clients are back, the others carry a node's load. */
+    private static final long DETOUR_MICROS = 3_000_000;
 
     /** A node that takes this long to greet may have gone with the last, as in a lost zone. The next few are then dialled. */
     private static final long HEAD_START_MICROS = 50_000;
