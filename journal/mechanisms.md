@@ -99,7 +99,7 @@ Only a link that steadily carries over about 80 KB a second counts, and only if 
 ## Writers
 
 A writer does not wait for a doubt. If its proxy has answered for no shard in the time of its slowest recent answer, it asks the next proxy.
-If that one answers promptly, the writer sends its unanswered batches there too, and stays for 5 s. Each is saved once (`LateProxies`).
+If that one answers promptly, the writer sends its unanswered batches there too, and stays for 3 s. Each is saved once (`LateProxies`).
 
 A writer keeps all its shards on [one way](one-route.md), which has a window of its own. Slow answers shrink a session's window, but not below what it usually sends in a round trip of up to 2 s (`SendWindow`). So a steady writer
 keeps its pace while nodes are distant or short of CPU. A proxy holds a burst, such as a failover's backlog, for up to 0.2 s while its link is full.
