@@ -59,8 +59,9 @@ A zone is cut off for 15 s. "Old" is the code before this round's work on failov
 | 144, factor 9 | New | 2.4 | 1.0 | 1.06 | 1.05 | 2 | 19 | 0 |
 | 960, first 8 s of the cut | Old | 1.3 | Not reached | **1.3** | **1.6** | | | |
 | 960, a cut of 8 s | New | 0.7 | 0.7 | 1.06 | 1.14 | 2 | 165 | 0 |
+| 960, the same at factor 11, another seed | New | 1.1 | 1.1 | 1.09 | 1.12 | 2 | 55 | 0 |
 
-The old run of 960 was ended because its heap was nearly full. Its nodes were then dialling 20,000 times a second, and more each second; the new code stays at 4,700.
+The old run of 960 was ended because its heap was nearly full. Its nodes were then dialling 20,000 times a second, and more each second; the new code stays at 4,700. There the return still costs as much as the loss.
 
 With no cut, on 36 nodes:
 
@@ -68,7 +69,7 @@ With no cut, on 36 nodes:
 | --- | --- | --- | --- | --- | --- | --- |
 | None | Both | 0.1 | 1 | 1 | 0.97 | 0 |
 | Three hosts are 8 times as slow | Old | 1.2 | 0.99 | 1.05 | 1.19 | 1 |
-| | New | 1.3 | 0.99 | 1.02 | | |
+| | New | 1.3 | 0.99 | 1.02 | 1.01 | 2 |
 | Nine hosts are 6 times as slow | Old | **4.8** | 0.94 | 1.28 | **1.79** | 4 |
 | | New | **3.3**; other seeds 2.1 to **5.8** | 0.97 | 1.04 | 1.02 | 5 |
 | 8 times the load for 4 s | Old | 14.4 | **1.4** | **8.3** for each write | **2.09** | **Over 12** |
@@ -111,4 +112,4 @@ At first a fifth of the hosts were four times slower for good, and two of 40 see
 
 - Work is charged only where messages, jobs and tasks are. A walk over all shards is free, as is merging beyond its pages.
 - There is one core, with no collector, compiler or kernel, and no back-off of TCP after a cut.
-- Every write is kept for the checks. So 144 nodes need 3 GB and three minutes, and 960 need 8 GB and ten. Those have only the load of 144, which leaves their proxies 40% busy.
+- Every write is kept for the checks. So 144 nodes need 3 GB and three minutes, and 960 need 8 GB and ten. Those have only the load of 144, which leaves their proxies 40% busy, or 54% at factor 11.
