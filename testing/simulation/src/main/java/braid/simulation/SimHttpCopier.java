@@ -45,21 +45,24 @@ final class SimHttpCopier {
             return;
         }
         Consumer<Opened> judge = source.onOpening();
-        http.call("POST /v1/writers/" + CopiedSource.WRITER + (acceptsLoss ? "/open?accept_loss=true" : "/open"), "", answer -> {
-            check(SimHttp.errorIn(answer) == null, "A name could not be opened", answer);
-            Bytes position = Bytes.utf8(answer.required("position").asText());
-            Opened found = new Opened(
-                    Long.parseLong(answer.required("epoch").asText()),
-                    answer.required("lost_history").asBoolean(),
-                    position.length() == 0
-                            ? null
-                            : new Checkpoint(
-                                    position,
-                                    Bytes.utf8(answer.required("state").asText())));
-            judge.accept(found);
-            log.accept("%s has epoch %d, and starts at %d".formatted(host, found.epoch(), found.start()));
-            copy(found.epoch(), found.start());
-        });
+        http.call(
+                "POST /v1/writers/" + CopiedSource.WRITER + (acceptsLoss ? "/open?accept_loss=true" : "/open"),
+                "",
+                answer -> {
+                    check(SimHttp.errorIn(answer) == null, "A name could not be opened", answer);
+                    Bytes position = Bytes.utf8(answer.required("position").asText());
+                    Opened found = new Opened(
+                            Long.parseLong(answer.required("epoch").asText()),
+                            answer.required("lost_history").asBoolean(),
+                            position.length() == 0
+                                    ? null
+                                    : new Checkpoint(
+                                            position,
+                                            Bytes.utf8(answer.required("state").asText())));
+                    judge.accept(found);
+                    log.accept("%s has epoch %d, and starts at %d".formatted(host, found.epoch(), found.start()));
+                    copy(found.epoch(), found.start());
+                });
     }
 
     /** A request is for one table. */
