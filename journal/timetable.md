@@ -1,5 +1,7 @@
 # When a large cluster's leaders propose
 
+**This rule was [later replaced](own-pace.md).**
+
 **Problem.** With [junctions](scaling.md#junctions), a write on 240 machines took 52 µs of server CPU, against 34 on 48. That was
 already the limit of 1.5 times, at a quarter of the target's size. I expected the two more stops to be the cost.
 
