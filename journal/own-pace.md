@@ -102,3 +102,8 @@ The rule chose 2.5 ms there, and woke every reader for a change or two. Now a no
 - **On three nodes, the collectors.** Ticks of 3, 2.5 and 2 ms gave medians of 7.4, 7.0 and 6.6, and p99s of 15.4, 15.6 and 15.0. Some node or the benchmark is stopped 1.1% of the time, for 8 ms. The slowest 1% spent 7.6 ms in such pauses.
 - **On 48 on one machine, the cores.** At 8 ms the nodes take 15 of them and the clients 6, and in a noisy run ticks of 6 to 8 ms fell behind.
 - **On one-core servers, a round's packets.** At 12 ms the fullest leaders and proxies of 144 real ones had 5 to 16% idle, and half of their work was the network's tunnels.
+
+## Not timed
+
+The last form of the rule was only tested, not timed: the shares that are left out, withheld time, the limit of 20 ms, the tick of thin rounds, and a reserve of 32 µs where the runs had 25.
+Nor were bursts, 7 and 23 nodes, TLS, slow disks, the ceiling of one machine or 960 simulated nodes. On 48 separate servers an earlier form carried 7.5 to 8.2 million writes a second, with all other changes of that day.
