@@ -1,5 +1,6 @@
 package braid.simulation.recovery;
 
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
@@ -7,6 +8,7 @@ import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.shard.loss.BackupCheck;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
 import braid.simulation.Restorer;
 import braid.simulation.SimNode;
@@ -57,6 +59,22 @@ final class BackupCheckTest extends Story {
 
         assertThat(refusedAmong(backup, now())).isEmpty();
         assertThat(refusedAmong(backup, now().minusSeconds(40))).containsExactly(0, 1, 2);
+    }
+
+    @ExpectedToFail
+    void aSnapshotAmidWritesIsAcceptedWithItsExactTime() throws IOException {
+        start(3, 2, 20, 1);
+        var writer = cluster.client(cluster.newHost("application")).writer();
+        for (int i = 0; i < 300; i++) {
+            if (i % 37 == 0) {
+                var unused = writer.put("orders", keyIn(0), "in the backup");
+            }
+            world.runFor(Duration.ofMillis(1));
+            List<SimDisk.Image> snapshot = List.of(leaderOf(0).host.disk().copy());
+
+            assertThat(refusedAmong(snapshot, now().plusMillis(100))).isEmpty();
+            assertThat(refusedAmong(snapshot, now().plusMillis(1))).as(SYMPTOM).isEmpty();
+        }
     }
 
     /** The operator gives the refused nodes empty folders, and recovers from the one backup. */
