@@ -25,6 +25,14 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | Entry | Subject |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its stages, its limit, and what gives way first |
+| [figures-of-071](figures-of-071.md) | Release 0.7.1 beside 0.7.0 on one machine |
+| [speed-on-separate-servers](speed-on-separate-servers.md) | The same on 3 to 144 separate servers |
+| [storm-of-doubts](storm-of-doubts.md) | Why a calm buys one quick reaction, and a node's return |
+| [one-route](one-route.md) | One route and one window for a writer |
+| [priced-simulation](priced-simulation.md) | Overload in the simulation |
+| [own-pace](own-pace.md) | Two designs against the common tick |
+| [followers-serve](followers-serve.md) | Followers that commit, merge and lead |
+| [lean-rounds](lean-rounds.md) | What a round costs, and what was cut |
 | [at-scale](at-scale.md) | 48, 240 and 384 separate servers, and why wide clusters collapsed |
 | [withheld-cores](withheld-cores.md) | A tick for machines that lack CPU |
 | [postgres-beside-debezium](postgres-beside-debezium.md) | The source beside Debezium into Kafka |
@@ -188,6 +196,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 
 | Entry | Subject |
 | --- | --- |
+| [speed-of-a-source](speed-of-a-source.md) | The first copy, the wait and backlogs |
+| [new-tables-first-changes](new-tables-first-changes.md) | An attempt to deliver the first changes of a new table |
 | [debezium](debezium.md) | Why the first recipe lost rows, and what makes a copy equal |
 | [debezium-copy-position](debezium-copy-position.md) | Where the Debezium copy resumes, and how it takes a new snapshot |
 | [debezium-loses-no-deletes](debezium-loses-no-deletes.md) | A Debezium recipe that loses no deletes |
@@ -237,6 +247,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 
 | Entry | Subject |
 | --- | --- |
+| [speed-after-070](speed-after-070.md) | The work on speed after 0.7.0: results, regressions and what is open |
 | [fixes-after-070](fixes-after-070.md) | The first fixes after 0.7.0: what was checked, regressions and what is open |
 | [account-of-the-round](account-of-the-round.md) | What became of each known bug of 0.6.0 |
 | [caveats](caveats.md) | Typed values, and a verdict on each caveat of the docs |

@@ -298,3 +298,49 @@ The servers' own accounts of the large run were lost, so the 240 one-core server
 
 - **Of the median: the tick,** which is half of it on 48 and two thirds on 384. The fullest machine sets it for all, while the median one is three quarters idle. A tick of 5 to 7 ms gave a median of 17 on other hosts, and a longer tail.
 - **Of the tail and the ceiling: a leader keeps its work while its machine is full.** Only a third of the nodes lead, and nothing places leaders or mergers by load.
+
+## The fifth table
+
+This is `551bfd31` with default settings, after the work on the storm, the tick and lent shards, in the runs of [that entry](speed-on-separate-servers.md). [One machine's stages](figures-of-071.md) are apart. Every delivery was right.
+
+| | 48 servers of two cores, 60 teams, the median run of three | 144 of one core, four teams, with a zone's loss and return |
+| --- | --- | --- |
+| Writes a second | 150,000 | 450,000 |
+| **Wait p50 / p99, ms** | **24.7 / 108.5** | **65 / 1,188**; 64 / 260 before the cut |
+| **The limit:** four bare hops and a sync, on the 48 | **4.2 / 40** | 5.0 / 43 |
+| Tick, ms | 10 | 26 |
+
+Each stage is given in ms as p50 / p99 / mean in the slowest 1%, and then as the p99 of the median, the 90% and the last machine.
+
+| Until | 48: all | By machine | Share of the slowest | 144: all | By machine | Share of the slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| The last proxy, with the ticks | 9.8 / 70 / **60** | 58 / 101 / 101 | **43%** | 39.5 / 1,249 / **1,928** | 231 / 1,703 / 3,823 | **84%** |
+| The leader | 2.8 / 9.5 / 3.5 | 8 / 17 / 22 | 0 | 4.5 / 46 / 8 | 16 / 78 / 221 | 0 |
+| Gathered | 0.8 / 4.4 / 1.2 | 4 / 8 / 9 | 0 | 1.3 / 10 / 4 | 10 / 26 / 40 | 0 |
+| Encoded | 0.1 / 0.5 / 0.1 | 0.5 / 1.3 / 2.3 | 0 | 0.3 / 93 / 72 | 4 / 34 / 196 | 0 |
+| Committed and applied | 4.0 / 21 / 5.8 | 14 / 36 / 42 | 0 | 5.5 / 125 / 72 | 54 / 224 / 1,427 | 1% |
+| Merged | 0.2 / 18 / 3.2 | 2 / 43 / 54 | 2% | 2.1 / 240 / 340 | 77 / 1,028 / 3,524 | 14% |
+| The relay | 2.3 / 22 / 21 | 10 / 31 / 200 | 7% | 0.1 / 27 / 22 | 5 / 57 / 509 | 0 |
+| Sent | 0.1 / 18 / 20 | 3 / 19 / 98 | 13% | 0 / 2.7 / 0.3 | 1 / 19 / 118 | 0 |
+| The worker | 1.0 / 37 / 36 | 13 / 69 / 75 | 35% | 2.4 / 43 / 64 | 53 / 81 / 81 | 1% |
+
+| % of a machine's cores, median / 90% machine | 48 servers | Their 16 clients | 144 servers, before the cut | Their 8 clients |
+| --- | --- | --- | --- | --- |
+| Computing | 10 / 17 | 11 / 13 | 17 / 21 | 17 / 19 |
+| System calls | 6 / 8 | 4 / 4 | 5 / 7 | 3 / 4 |
+| Sending, outside the process | **30 / 37** | 27 / 31 | **33 / 42** | 14 / 15 |
+| Waiting for the host | 4 / 23 | 3 / 21 | 3 / 11 | 4 / 18 |
+| Idle, waiting for the tick or for another machine | 48 / 65 | 56 / 63 | 42 / 72 | 63 / 70 |
+| Share of the time in which the disk was busy | 13 / 28 | 0 | 4 / 8 | 0 |
+
+### Why the last were last
+
+- **On 48, more work on a few machines.** The same three or four proxies held up much of the slowest in all three runs. The fullest also relayed, and had 13% idle, with 41% in the tunnels. Other servers lost up to 59% to their hosts.
+- **On 144, the fault.** Proxies that were left took the lost zone's writers and were elected, and had 4 to 11% idle while the median server had 53%.
+
+### What stands in the way
+
+- **Of the tail, and of a zone's 3 s: proxies.** They are counted by a price and chosen by dice, so a full one stays in use beside idle followers. A full proxy no longer lengthens the tick for all, which halves the median and moves its trouble into the p99.
+  The next design is to count and choose them by their measured fullness, with standbys for a lost zone.
+- **Of the median: packets.** The tunnels take twice what Braid does, so a shorter tick fills the machines: at a fixed 12 ms the median was 42 ms on one set and 93 on another. [Senders that clock themselves](own-pace.md) lost too.
+- **On one machine: the collectors,** which hold half of the slowest 1% on three nodes, at every tick from 2 to 4 ms.

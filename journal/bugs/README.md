@@ -32,6 +32,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [backup-without-an-anchor](backup-without-an-anchor.md) | A backup from after an upgrade on full disks was restored unnoticed |
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [batch-without-records-broke-clients](batch-without-records-broke-clients.md) | A batch without records made clients spin, fail or read everything again |
+| [bench-cut-lets-connections-through](bench-cut-lets-connections-through.md) | The benchmark's cut let connections through |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [burst-of-groups-passed-the-room](burst-of-groups-passed-the-room.md) | A burst of groups, or growth in small steps, passed the heap's room |
 | [busy-consumers-end-is-old](busy-consumers-end-is-old.md) | A busy Kafka consumer's end was up to a second old |
@@ -127,21 +128,26 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [dropped-name-stayed](dropped-name-stayed.md) | The name of a dropped feed or token stayed in the catalog |
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
+| [earliest-offset-moves-when-compaction-ends](earliest-offset-moves-when-compaction-ends.md) | The earliest offset moves past replaced records when a compaction ends (open) |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
 | [earliest-was-refused-long-after-retention](earliest-was-refused-long-after-retention.md) | Kafka's earliest was refused long after the removed changes' retention |
 | [earliest-was-silent-about-size](earliest-was-silent-about-size.md) | A read from earliest did not say that a flood had removed its changes |
+| [emptied-shard-served-an-incomplete-copy](emptied-shard-served-an-incomplete-copy.md) | A shard that was recovered empty gave an incomplete copy without an error |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
 | [empty-node-never-joined](empty-node-never-joined.md) | An empty node that the catalog needed never joined |
 | [empty-node-was-ready](empty-node-was-ready.md) | A node on a new disk was ready while it reached nobody |
 | [empty-page-ignored-clock-shifts](empty-page-ignored-clock-shifts.md) | An empty page called a day too much complete |
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A recovery dropped groups, and their consumers skipped kept changes |
+| [empty-start-passed-for-a-restore](empty-start-passed-for-a-restore.md) | A shard that began empty passed for a restore of the first shard |
 | [ended-mergers-kept-their-credit](ended-mergers-kept-their-credit.md) | After some short reads, a node's later readers were slow until it restarted |
 | [ending-compaction-lost-young-keys](ending-compaction-lost-young-keys.md) | Going from compact to delete removed every compacted key, however young |
 | [epochs-fell-across-a-drop](epochs-fell-across-a-drop.md) | Epochs fell across a drop, once the group had had a minimum |
 | [erase-stopped-the-mirror](erase-stopped-the-mirror.md) | `braid erase` stopped `PostgresMirror` for good |
 | [erased-value-stayed-in-a-draft](erased-value-stayed-in-a-draft.md) | An erased value stayed in the draft of a history file |
+| [erasure-awaited-later-deletions](erasure-awaited-later-deletions.md) | An erasure waited for the deletion of segments that never had its value |
 | [erasure-confirmed-a-key-that-never-was](erasure-confirmed-a-key-that-never-was.md) | "Erased" for a key that never existed, while the data stayed |
+| [erasure-held-up-snapshots](erasure-held-up-snapshots.md) | Any erasure held a source's snapshots up, and a mistyped key copied the table |
 | [erasure-removed-a-sources-live-row](erasure-removed-a-sources-live-row.md) | Erasing an anonymised customer removed her live row from a source's table |
 | [erasure-starved-while-shards-moved](erasure-starved-while-shards-moved.md) | An erasure never ended while any shard moved every few seconds |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
@@ -150,6 +156,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [expiry-alarm-returned-after-a-restart](expiry-alarm-returned-after-a-restart.md) | The alarm of a raised size limit returned after a restart |
 | [failed-kafka-write-landed-late](failed-kafka-write-landed-late.md) | A failed or dead Kafka producer's write landed over a newer value |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
+| [failover-fed-itself](failover-fed-itself.md) | A failover fed itself |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
 | [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |
 | [faults-of-the-clock-lag](faults-of-the-clock-lag.md) | A returning node's clock lag was lost, kept too long, missed, or counted needlessly |
@@ -188,11 +195,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [full-disks-stayed-full](full-disks-stayed-full.md) | Full disks stayed full, since freeing room needed room |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
 | [full-node-failed-its-probe](full-node-failed-its-probe.md) | A node at its limit of connections failed its liveness probe |
+| [garbage-ended-a-node](garbage-ended-a-node.md) | A node ran out of memory while its heap was garbage |
 | [garbled-kafka-state](garbled-kafka-state.md) | A garbled record of a Kafka group was an internal error |
 | [given-start-lost-in-a-failover](given-start-lost-in-a-failover.md) | A failover forgot the start that a Go client was given |
 | [given-up-nodes-outran-the-news](given-up-nodes-outran-the-news.md) | Given-up nodes acknowledged writes before they heard from the survivor |
 | [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
+| [group-at-the-end-was-stopped-for-another](group-at-the-end-was-stopped-for-another.md) | A new kafka-go group at the end was stopped for another group's reading |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
 | [group-missed-a-tombstone](group-missed-a-tombstone.md) | A group missed a tombstone of a compacted topic without an error |
 | [group-skipped-in-an-emptied-partition](group-skipped-in-an-emptied-partition.md) | A Kafka group skipped records in a partition that retention had emptied |
@@ -269,8 +278,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
 | [large-bodies-admitted-together](large-bodies-admitted-together.md) | Eight valid write bodies at once ended a small node |
 | [large-change-got-no-dead-letter](large-change-got-no-dead-letter.md) | `group skip --dead-letters` failed for a value over 1 MiB |
+| [large-dead-letter-failed-for-a-long-name](large-dead-letter-failed-for-a-long-name.md) | A large dead letter failed if its table had a long name |
 | [large-latest-values-ended-nodes](large-latest-values-ended-nodes.md) | Compacting large values ended one node after another |
 | [large-produce-request-was-hung-up-on](large-produce-request-was-hung-up-on.md) | A default sarama producer failed a third of a flood |
+| [large-rows-were-copied-too-often](large-rows-were-copied-too-often.md) | Copies of large values filled the smallest heap |
 | [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
 | [large-write-starved](large-write-starved.md) | Over a slow uplink the library sent a large write again and again |
 | [largest-write-was-closed-as-stalled](largest-write-was-closed-as-stalled.md) | A large HTTP write was hung up on as stalled |
@@ -340,6 +351,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | Writers and readers waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
+| [needless-notice-in-a-charged-run](needless-notice-in-a-charged-run.md) | A reader from the earliest was told of a trim, and lacked nothing (open, not traced) |
 | [needless-outages-left](needless-outages-left.md) | Six small bugs that were reproduced and listed (open) |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
 | [neighbour-replaced-a-refusal](neighbour-replaced-a-refusal.md) | A neighbour's wrong offset replaced the refusal of a seek beyond the end |
@@ -417,6 +429,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [previews-hid-other-teams-groups](previews-hid-other-teams-groups.md) | Previews said that no group was hurt when other teams' were |
 | [producer-not-told-in-a-new-partition](producer-not-told-in-a-new-partition.md) | A Kafka producer was not told of its loss in a partition that it had not used |
 | [producer-without-acks-loses-records](producer-without-acks-loses-records.md) | A Kafka producer with acks=0 loses records though no node fails |
+| [progress-overtook-in-an-older-feed](progress-overtook-in-an-older-feed.md) | Progress records still overtook their changes in a feed of 0.7.0 |
 | [progress-overtook-its-changes](progress-overtook-its-changes.md) | A progress record came before the rows and changes that it vouched for |
 | [put-ignored-its-timeout](put-ignored-its-timeout.md) | put and delete gave up after 15 s, whatever --timeout said |
 | [put-saved-past-a-bad-line](put-saved-past-a-bad-line.md) | `put` saved a pinned table's file in part, and never timed out on an open pipe |
@@ -449,6 +462,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-handshake-said-nothing](refused-handshake-said-nothing.md) | kafka-python could not log in, and nothing said why |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
+| [regclass-kept-an-old-name](regclass-kept-an-old-name.md) | A `regclass` value kept the old name of a renamed table |
 | [registers-shared-one-room](registers-shared-one-room.md) | Groups took the room of producers and of the cluster |
 | [rehearsal-captured-an-empty-founder](rehearsal-captured-an-empty-founder.md) | A rehearsed restore captured an empty live founder |
 | [rehearsal-took-the-live-slot](rehearsal-took-the-live-slot.md) | A rehearsed restore took the live source's slot |
@@ -507,6 +521,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
 | [revoking-the-token-in-use-failed](revoking-the-token-in-use-failed.md) | Revoking the token in use worked, but failed |
+| [rival-recoveries-wait-for-each-other](rival-recoveries-wait-for-each-other.md) | Two rival recoveries can wait for each other for good (open) |
+| [rival-writers-did-not-accept-a-loss](rival-writers-did-not-accept-a-loss.md) | The simulation's rival writers took a documented refusal for a failure |
 | [rollback-alert-missed-its-first-sample](rollback-alert-missed-its-first-sample.md) | `BraidRolledBack` stayed silent if the reader came before the first scrape |
 | [rows-read-last](rows-read-last.md) | Admitted limits that were tried in the last session (open) |
 | [safe-to-stop-beside-a-lagging-copy](safe-to-stop-beside-a-lagging-copy.md) | A node was called safe to stop while another was gigabytes behind |
@@ -527,6 +543,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [salvage-trusts-an-old-comparison](salvage-trusts-an-old-comparison.md) | A refused node that has once stopped for a recovery is said to have nothing of a later loss |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [scrub-fell-behind](scrub-fell-behind.md) | On a busy disk the scrub fell behind |
+| [search-by-time-passed-removed-records](search-by-time-passed-removed-records.md) | A search by time passed over removed records (partly open) |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-leap-broke-starts-by-time](second-leap-broke-starts-by-time.md) | A second short leap of all clocks broke starts by time |
 | [second-outage-hid-new-records](second-outage-hid-new-records.md) | A Kafka group skipped new records if their shard was down at its first join and again at a later one |
@@ -549,6 +566,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [size-limit-compacted-within-the-lag](size-limit-compacted-within-the-lag.md) | A size limit compacted records within min.compaction.lag.ms, in silence |
 | [size-limit-left-disks-full](size-limit-left-disks-full.md) | A size limit did not free full disks whose history was in open files |
 | [skip-missed-a-timed-out-worker](skip-missed-a-timed-out-worker.md) | A skip never freed a worker that was past its `pollTimeout` |
+| [slow-catalog-leader-draws-all-nodes](slow-catalog-leader-draws-all-nodes.md) | A slow mark on the catalog's leader drew all nodes to one replica |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
 | [slow-counts-outlasted-their-request](slow-counts-outlasted-their-request.md) | A group could not be shown while its shards' history was busy |
 | [slow-disks-passed-the-lead-around](slow-disks-passed-the-lead-around.md) | When all disks were slow, leaders handed over without end |
@@ -557,6 +575,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [slow-readers-of-many-feeds](slow-readers-of-many-feeds.md) | Slow readers of many feeds ended a node |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [small-writers-filled-the-heap](small-writers-filled-the-heap.md) | Short-lived writers ended a small node with many shards |
+| [snapshot-dated-a-tick-ahead](snapshot-dated-a-tick-ahead.md) | A true snapshot can be refused as a tick too new (open) |
 | [snapshot-was-complete-during-the-first-copy](snapshot-was-complete-during-the-first-copy.md) | "The snapshot is complete" while the source was still copying the table |
 | [snapshots-kept-nearly-every-value](snapshots-kept-nearly-every-value.md) | Snapshots kept nearly every old value |
 | [snapshots-waited-for-other-shards](snapshots-waited-for-other-shards.md) | A shard or a catalog without a majority stalled the snapshots of healthy streams |
@@ -605,11 +624,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-join-could-not-restore](streams-join-could-not-restore.md) | A join of Kafka Streams could not restore a quiet partition |
 | [streams-table-lacked-expired-rows](streams-table-lacked-expired-rows.md) | A Kafka Streams table silently lacked expired rows |
+| [streams-was-refused-its-search-by-time](streams-was-refused-its-search-by-time.md) | Kafka Streams was refused its search in a trimmed changelog |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
 | [stuck-disk-had-the-newest-entries](stuck-disk-had-the-newest-entries.md) | After a crash, a shard waited for a stuck disk that alone had its newest entries |
 | [stuck-table-stalls-kafka-writes](stuck-table-stalls-kafka-writes.md) | Kafka producers of a stuck table stall their node's writes to healthy tables |
 | [successor-lost-its-disk](successor-lost-its-disk.md) | A new voter that lost its disk waited for the dead node that it replaced |
 | [suspension-not-shown](suspension-not-shown.md) | Suspended tokens were shown by no tool once one was accepted |
+| [table-grown-while-empty-had-no-snapshot](table-grown-while-empty-had-no-snapshot.md) | A table that grew while empty, before the upgrade, never had a snapshot again |
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
 | [tail-passed-a-hand-off](tail-passed-a-hand-off.md) | `tail --stream` passed a hand-off at once |
 | [tail-suppressed-its-own-error](tail-suppressed-its-own-error.md) | `tail --join` could end with INTERNAL instead of its error |
@@ -618,12 +639,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
 | [tiny-changes-filled-the-heap](tiny-changes-filled-the-heap.md) | One writer's flood of tiny changes ended a node of 256 MB |
 | [told-group-taken-for-returned](told-group-taken-for-returned.md) | A lost Kafka group that had only been refused skipped once new groups were accepted |
+| [tombstone-missed-without-a-group](tombstone-missed-without-a-group.md) | A consumer without a group can miss a tombstone (open) |
 | [trial-folder-accepted](trial-folder-accepted.md) | A node with the folder of a one-node cluster served that cluster |
 | [trim-in-a-leap-hid-expired-changes](trim-in-a-leap-hid-expired-changes.md) | After a long leap of all clocks, a start by time passed over expired changes in silence |
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [trims-of-many-tables-took-the-loop](trims-of-many-tables-took-the-loop.md) | With thousands of tables, choosing trims took the whole loop |
 | [trims-stayed-a-round-behind](trims-stayed-a-round-behind.md) | Trims could stay a second behind for good |
+| [truncate-held-up-other-tables](truncate-held-up-other-tables.md) | A `TRUNCATE` held up all of a source's tables |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
 | [two-newer-folders-among-backups](two-newer-folders-among-backups.md) | Two newer folders that were named beside one backup brought back what it gave up (partly open) |
 | [two-partitioners-split-a-key](two-partitioners-split-a-key.md) | Two clients' default partitioners put a key of a pinned table in two streams |
@@ -668,6 +691,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [write-only-token-joined-a-group](write-only-token-joined-a-group.md) | A write-only token joined its owner's live Kafka group |
 | [writer-forgotten-at-an-upgrade](writer-forgotten-at-an-upgrade.md) | After an upgrade, an HTTP writer was told of a recovery from before its time |
 | [writer-forgotten-too-soon](writer-forgotten-too-soon.md) | A retry got WRITER_FORGOTTEN after 12 other writers |
+| [writers-fed-a-failover](writers-fed-a-failover.md) | Writers made a failover, or an overload, worse |
 | [writers-states-filled-the-heap](writers-states-filled-the-heap.md) | Named writers' states ended small nodes, and again at each start |
 | [writes-after-a-recovery-deleted](writes-after-a-recovery-deleted.md) | Nodes that a recovery had given up took writes, and then deleted them |
 | [writes-into-another-table](writes-into-another-table.md) | After a restore, a running writer's writes were saved in another table |
