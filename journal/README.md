@@ -244,6 +244,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [fixes-after-060](fixes-after-060.md) | The bug fixes after 0.6.0 |
 | [last-fixes-after-060](last-fixes-after-060.md) | The last session of fixes after 0.6.0, and the checks of the final code |
 | [last-wrong-answers](last-wrong-answers.md) | Damage against a torn write, a change's stream, MirrorMaker after retention, and what is left |
+| [figures-of-071](figures-of-071.md) | The figures of 0.7.1 beside 0.7.0: every run, the stages, and what is slower |
 | [release-070](release-070.md) | The release of 0.7.0: figures, regressions, checks and what is open |
 | [independent-record-of-070](independent-record-of-070.md) | An independent record of the release under faults |
 | [release-check-of-070](release-check-of-070.md) | The release as a new user meets it, and a second reading of changed tests |
