@@ -54,7 +54,7 @@ With all 36 hosts three times slower for 8 s, the first form of that window was 
 The last row is for writers whose way becomes longer. Delay cannot tell that from a queue. So the window shrinks, and if three round trips stay slow at its least, it takes their length for the way's.
 A sudden 0.3 s more thus costs a busy writer a backlog of about 4 s, once. Before, such a writer fell behind more slowly, and had not recovered after 20 s.
 
-On real processes, [`experiments/overload`](../experiments/overload/run.py) gave twelve nodes 0.2 of a core each. Old and new ran side by side, three times. The new build has this session's other changes too.
+On real processes, [`experiments/overload`](../experiments/overload/run.py) gave twelve nodes 0.2 of a core each. Old and new ran side by side, three times. The new build has the other changes too.
 
 | Thousands saved a second, mean of a step | 300,000 offered | 800,000 offered | The backlog afterwards | Elections |
 | --- | --- | --- | --- | --- |
@@ -82,7 +82,7 @@ Looking up its level took 17% of a proxy's loop on separate servers, and is now 
 
 With 36 nodes of 0.18 cores each and a zone cut off for 15 s, three runs had longest waits of 0.7, 0.7 and 1.5 s, and clients sent no more than before. Release 0.7.0 had 3.7 and 9.8 s, and about twice the sends.
 
-`experiments/fault-waits/run.py peak-worst 2` gave these longest waits in ms on a quiet machine, with this session's other changes. The old build was not run again.
+`experiments/fault-waits/run.py peak-worst 2` gave these longest waits in ms on a quiet machine, with the other changes. The old build was not run again.
 
 | Fault | 0.7.0 | Now |
 | --- | --- | --- |

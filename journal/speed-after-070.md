@@ -6,7 +6,7 @@ The figures are in [figures-of-071](figures-of-071.md) and [speed-on-separate-se
 
 | Target | Result |
 | --- | --- |
-| No storm at a failover | Met. Clients send at most 1.1 times as much, and the script for one machine passed eight runs of earlier builds. It had no control, and did not run on the last build. |
+| No storm at a failover | Met. On separate servers clients send at most 1.1 times as much. The script for one machine passed three runs of the last build (0.7, 1.0 and 0.6 s), and its control. 0.7.0 was not run through it again. |
 | A zone's loss within 3 s on 96 and 144 servers | Missed: 1.7 to 3.05 s and 3.6 to 4.7. Its return takes 0.8 to 2.7. 500 servers were not run. |
 | p99 of 10 ms on three nodes, and 20 on 48 | Missed: 15.5 and 29, against 17.4 and 32. |
 | 0.4 of Kafka's p99 | Not shown. It is 0.52 in the one quiet pair. |
@@ -14,7 +14,7 @@ The figures are in [figures-of-071](figures-of-071.md) and [speed-on-separate-se
 | A median of 25 ms on 144 | Missed: 51 to 64, against 100. |
 | 8 million writes a second, and level beyond | Nearly: 7.1 to 7.9, against 3.7 to 4.7. |
 | Sixty Kafka teams within a second | Met once their clients have machines of their own, but not in the first 20 s. No change was needed. |
-| 0.7.0's cold start, idle cost and catch-up | Not taken back. |
+| 0.7.0's cold start, idle cost and catch-up | Not taken back. The idle cost is level with 0.7.0's. |
 | 5 ms from PostgreSQL | Missed. The source's own share is 1.4 ms. |
 
 Bursts, TLS, slow disks, own feeds and seven nodes were not timed. Delayed acknowledgements and the timers' grid were counted, but not timed alone.
@@ -33,7 +33,7 @@ Bursts, TLS, slow disks, own feeds and seven nodes were not timed. Delayed ackno
 
 - 300 fresh seeds passed on nearly the last code, and seeds 1 to 100 on it. Before two fixes, 299 of 300 passed, and 59 of 60 charged ones.
 - A new tester kept a record on up to six real nodes, with mixed releases, and read the followers' commit rule. It had no find that repeated. Later changes to proxies, the tick and relays had no tester.
-- Another tester made four finds in the Kafka fixes. Three went with the renumbering. The fourth is fixed, and its script was not run again.
+- Another tester made four finds in the Kafka fixes. Three went with the renumbering. The fourth is fixed, and its script is right. The scripts of the other three were not run again.
 - **No tester tried this round's later fixes of sources.** The riskiest lets other tables pass a `TRUNCATE`.
 - The benchmark's `cut` was read and accepted. It is milder on resources than before, and a pending dial ends at the healing, so old and new timings of it do not compare.
 - Three promises that had been qualified are back as 0.7.0 had them. A reader accepted the other two, on compaction's offsets and on kept latest values.

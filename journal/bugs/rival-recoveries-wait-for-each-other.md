@@ -1,6 +1,6 @@
 # Two rival recoveries can wait for each other for good (open)
 
-**Found by** the simulation, with seed 883001 and `--charged`, in `RivalHistories`. It replays at the end of this session.
+**Found by** the simulation, with seed 883001 and `--charged`, in `RivalHistories`. It replays on the last commit.
 
 **How it showed.** Node 3 was recovered alone, and nodes 0 to 2 later recovered shards 1 to 3 without it. As they met, node 0 had a full disk and node 3 lost power three times. The cluster followed node 3's catalog. Shards 1 and 2 never had a leader again, and the catalog stayed at one copy. Restarting all nodes did not end it, nor did a further forced recovery. No replica of those two shards was deleted.
 
