@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Times commits of the journal on real files, one after another, from the append until the loop hears of the sync. Arguments: an
- * empty folder, the bytes of a commit, how many, and whether each also syncs the end mark, as those of an only copy do.
+ * empty folder, the bytes of a commit, and how many.
  */
 public final class Commits {
     private static final int SEGMENT_BYTES = 4 << 20;
@@ -31,7 +31,7 @@ public final class Commits {
     public static void main(String[] args) {
         Commits run = new Commits(Integer.parseInt(args[1]), Integer.parseInt(args[2]));
         try (RealHost host = RealHost.start("commits", Path.of(args[0]), run.done::completeExceptionally)) {
-            host.loop().execute(() -> run.start(host, Boolean.parseBoolean(args[3])));
+            host.loop().execute(() -> run.start(host));
             run.done.join();
         }
         long[] sorted = Arrays.stream(run.micros).skip(WARM_UP).sorted().toArray();
@@ -40,10 +40,9 @@ public final class Commits {
                 sorted[sorted.length / 10], sorted[sorted.length / 2], sorted[sorted.length * 99 / 100]);
     }
 
-    private void start(RealHost host, boolean syncsTheMark) {
+    private void start(RealHost host) {
         try {
             journal = Journal.open(host, SEGMENT_BYTES, (found, place) -> {});
-            journal.markEndWhile(() -> syncsTheMark);
             commit(0);
         } catch (IOException failure) {
             done.completeExceptionally(failure);

@@ -12,62 +12,68 @@ import org.jspecify.annotations.Nullable;
  * journal that ends before its mark has lost what was synced. Its calls block.
  *
  * @param length where the last record ends in that segment
- * @param onlyCopy whether the journal had what no other disk has. Each commit then syncs the mark. Otherwise a power cut may
- *     take it back by a moment.
+ * @param onlyCopy whether the journal had what no other disk has
+ * @param exact whether nobody has relied on a later record. Releases up to 0.7.0 let the mark trail, so it is not exact while one
+ *     of them may still start on the folder.
  */
-record EndMark(long segment, long length, boolean onlyCopy) {
-    /** Holds the file's place until the first commit. */
-    static final EndMark START = new EndMark(0, 0, false);
+record EndMark(long segment, long length, boolean onlyCopy, boolean exact) {
+    /** Stands for a mark that is missing. */
+    static final EndMark START = new EndMark(0, 0, false, false);
 
     /** Stands for a mark that was not reached, until the first commit. A torn one could otherwise pass that mark. */
-    static final EndMark UNREACHED = new EndMark(Long.MAX_VALUE, 0, false);
+    static final EndMark UNREACHED = new EndMark(Long.MAX_VALUE, 0, false, false);
 
     private static final NumbersFile FILE = new NumbersFile("journal.end", 2);
 
     /** Returns null if there is no mark, or a damaged one. */
     static @Nullable EndMark load(Disk disk) {
         long[] numbers = FILE.read(disk);
-        return numbers == null ? null : new EndMark(numbers[0], Math.max(numbers[1], ~numbers[1]), numbers[1] >= 0);
+        if (numbers == null) {
+            return null;
+        }
+        long segment = numbers[0];
+        long length = numbers[1];
+        return new EndMark(Math.max(segment, ~segment), Math.max(length, ~length), length >= 0, segment < 0);
     }
 
     static void delete(Disk disk) throws IOException {
         FILE.delete(disk);
     }
 
-    /** Returns false if there was no room, and may then be called again. */
-    boolean save(Disk disk, boolean isFirst) throws IOException {
-        return FILE.write(disk, isFirst, segment, onlyCopy ? length : ~length);
+    /** Makes the file if need be. Returns false if there was no room, and may then be called again. */
+    boolean save(Disk disk) throws IOException {
+        return FILE.write(disk, true, numbers());
     }
 
-    /** Saves the marks of shared copies without waiting for the disk. It keeps the file open, which costs far more than a write. */
-    static final class Notes {
+    EndMark movedTo(StoredSegment last) {
+        return new EndMark(last.number(), last.length(), onlyCopy, exact);
+    }
+
+    private long[] numbers() {
+        return new long[] {exact ? ~segment : segment, onlyCopy ? length : ~length};
+    }
+
+    /** Saves the mark of each commit. It keeps the file open, since opening it costs far more than a write. */
+    static final class Writer {
         private Disk.@Nullable File file;
 
-        void note(Disk disk, EndMark mark) {
-            try {
-                file = file != null ? file : disk.open(FILE.name());
-                FILE.overwrite(file, mark.segment, ~mark.length);
-            } catch (IOException failure) {
-                close(); // An earlier mark is true too.
-            }
-        }
-
-        /** Comes before a {@link EndMark#save}, which may replace the file. */
-        void close() {
+        /** Returns false if there was no room, and may then be called again. */
+        boolean save(Disk disk, EndMark mark) throws IOException {
             Disk.File open = file;
-            file = null;
             try {
+                open = open != null ? open : disk.open(FILE.name());
+                FILE.overwrite(open, mark.numbers());
+            } catch (IOException failure) {
+                file = null;
                 if (open != null) {
                     open.close();
                 }
-            } catch (IOException failure) {
-                // Nothing that was written counts as saved.
+                return mark.save(disk);
             }
+            file = open;
+            open.sync();
+            return true;
         }
-    }
-
-    static void syncNotes(Disk disk) throws IOException {
-        FILE.sync(disk);
     }
 
     boolean isReachedBy(List<StoredSegment> live) {

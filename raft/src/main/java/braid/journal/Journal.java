@@ -22,7 +22,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends records, and makes them durable in group commits of one write and one {@code fdatasync}. Owned by the loop.
+ * Appends records, and makes them durable in group commits: one write and its {@code fdatasync}, and then those of the {@link
+ * EndMark}. Owned by the loop.
  *
  * <p>To stay short it needs its owner's help. When {@link #releaseWanted()} rises, the owner appends again whatever it
  * still needs from the segments below that number, syncs, and calls {@link #releaseBefore}.
@@ -31,9 +32,6 @@ public final class Journal {
     private static final int FEWEST_LEFT_SEGMENTS = 2;
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long RETRY_MICROS = 100_000;
-
-    /** After a power cut, damage to records that are younger than this may only leave the end in doubt. */
-    private static final long MARK_SYNC_MICROS = 250_000;
 
     /** What one trip to the worker saves: one write, or more if it spans segments. */
     private record Commit(List<SegmentWrite> writes, List<CompletableFuture<Void>> waiters) {
@@ -45,10 +43,9 @@ public final class Journal {
     private final Loop loop;
     private final Disk disk;
     private final Worker worker;
-    private final Worker markWorker;
 
     /** Used only by the worker. */
-    private final EndMark.Notes notes = new EndMark.Notes();
+    private final EndMark.Writer marks = new EndMark.Writer();
 
     private final Spares spares;
     private final KeptSegments kept;
@@ -68,14 +65,12 @@ public final class Journal {
     /** What the start found, until there has been room to secure it. Nothing is written before. */
     private @Nullable JournalRecovery unsecured;
 
-    private BooleanSupplier needsMark = () -> false;
-    private @Nullable EndMark end;
-    /** Whether the next commit must save a mark in any case, and whether this process has saved one. */
-    private boolean markDue;
+    private BooleanSupplier hasOnlyCopy = () -> false;
+    private BooleanSupplier isMarkExact = () -> false;
+    /** Where the last record ends that is appended and has no commit yet. The segment is 0 if there is none. */
+    private long endSegment;
 
-    private boolean markSaved;
-    private boolean markSyncDue;
-    private boolean markSyncing;
+    private long endLength;
     private boolean cutBeforeMark;
     private boolean endedInDoubt;
 
@@ -84,7 +79,6 @@ public final class Journal {
         this.loop = host.loop();
         this.disk = host.disk();
         this.worker = host.worker("journal");
-        this.markWorker = host.worker("journal-mark");
         this.spares = new Spares(host, segmentBytes, FEWEST_LEFT_SEGMENTS);
         this.segmentBytes = segmentBytes;
         this.header = header;
@@ -115,7 +109,6 @@ public final class Journal {
         } else {
             StoredSegment last = found.live().get(found.live().size() - 1);
             journal = new Journal(host, segmentBytes, kept, last.header(), last.length(), last.floor());
-            journal.endedInDoubt = last.endsInDoubt();
         }
         host.disk().syncFolder();
         for (StoredSegment segment : found.live()) {
@@ -126,7 +119,7 @@ public final class Journal {
         }
 
         journal.cutBeforeMark = found.mark().equals(EndMark.UNREACHED);
-        journal.markDue = found.isMarkDue();
+        journal.endedInDoubt = found.endsInDoubt();
         if (secured) {
             journal.recycle(found.unused());
         } else {
@@ -141,16 +134,20 @@ public final class Journal {
     public RecordAddress append(List<Bytes> record) {
         int bytes = Bytes.lengthOf(record);
         place(Frame.DATA, record);
-        end = new EndMark(header.number(), length, false);
+        endSegment = header.number();
+        endLength = length;
         return RecordAddress.of(header.number(), openFile(), length - bytes);
     }
 
     /**
-     * Has each commit save an {@link EndMark} while a condition holds, at the cost of a second sync. Then {@link
-     * Inspection#run} notices any loss of what was synced. The first commit after that is the last to sync its mark.
+     * Sets what each commit's {@link EndMark} says.
+     *
+     * @param onlyCopy whether the journal has what no other disk has, so that {@link Inspection#run} must report any loss
+     * @param exact whether every release that may start on the folder saves a mark with each commit
      */
-    public void markEndWhile(BooleanSupplier condition) {
-        needsMark = condition;
+    public void describeMarks(BooleanSupplier onlyCopy, BooleanSupplier exact) {
+        hasOnlyCopy = onlyCopy;
+        isMarkExact = exact;
     }
 
     /** Returns whether the start has lost records that are known to have been synced. */
@@ -159,7 +156,7 @@ public final class Journal {
     }
 
     /**
-     * Returns whether the start found no commit's end. Either a crash has torn a write that nobody relied on, or synced records
+     * Returns whether the start found no commit's end, and no exact mark. Either a crash has torn a write that nobody relied on, or synced records
      * are damaged. Every start says so until the next sync.
      */
     public boolean endedInDoubt() {
@@ -357,38 +354,29 @@ public final class Journal {
         if (commit.writes.isEmpty() && unsecured == null) {
             finish(commit);
         } else {
-            boolean onlyCopy = needsMark.getAsBoolean();
-            save(
-                    commit,
-                    end,
-                    end != null && (onlyCopy || markDue) ? new EndMark(end.segment(), end.length(), onlyCopy) : null);
+            EndMark mark = endSegment == 0
+                    ? null
+                    : new EndMark(endSegment, endLength, hasOnlyCopy.getAsBoolean(), isMarkExact.getAsBoolean());
+            endSegment = 0;
+            save(commit, mark);
         }
     }
 
-    private void save(Commit commit, @Nullable EndMark reached, @Nullable EndMark mark) {
+    private void save(Commit commit, @Nullable EndMark mark) {
         List<SegmentWrite> writes = commit.writes;
-        boolean isFirstMark = mark != null && !markSaved;
-
         JournalRecovery found = unsecured;
         // No room is set aside for a kept segment or a new mark, nor for any write where files are copied on write. The
         // spare files are that room.
         SegmentFile toFree = writeRefused ? spares.surrender() : null;
         Callable<Boolean> job = () -> {
             Spares.discard(disk, toFree);
-            if ((found != null && !found.secure(disk)) || !write(writes)) {
-                return false;
-            }
-            if (mark != null) {
-                notes.close();
-            } else if (reached != null) {
-                notes.note(disk, reached);
-            }
-            return mark == null || mark.save(disk, isFirstMark);
+            // A mark that was synced beside its records could outlast them, and make a torn write look like damage.
+            return (found == null || found.secure(disk)) && write(writes) && (mark == null || marks.save(disk, mark));
         };
-        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, reached, mark, saved), loop::fail);
+        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, mark, saved), loop::fail);
     }
 
-    private void onWritten(Commit commit, @Nullable EndMark reached, @Nullable EndMark mark, boolean saved) {
+    private void onWritten(Commit commit, @Nullable EndMark mark, boolean saved) {
         if (saved && unsecured != null) {
             recycle(unsecured.unused());
             unsecured = null;
@@ -397,41 +385,11 @@ public final class Journal {
         }
         writeRefused = !saved;
         if (saved) {
-            if (mark != null) {
-                markSaved = true;
-                markDue = mark.onlyCopy();
-            } else if (reached != null) {
-                markSyncDue = true;
-                syncMarkSoon();
-            }
             finish(commit);
         } else {
             kept.onNoRoom();
-            loop.schedule(RETRY_MICROS, () -> save(commit, reached, mark));
+            loop.schedule(RETRY_MICROS, () -> save(commit, mark));
         }
-    }
-
-    /** Has a worker of its own, so that no commit waits for it. */
-    private void syncMarkSoon() {
-        if (markSyncing || !markSyncDue) {
-            return;
-        }
-        markSyncing = true;
-        loop.schedule(MARK_SYNC_MICROS, () -> {
-            markSyncDue = false;
-            CompletableFuture<Boolean> synced = markWorker.submit(() -> {
-                EndMark.syncNotes(disk);
-                return true;
-            });
-            Futures.whenDone(
-                    loop,
-                    synced,
-                    done -> {
-                        markSyncing = false;
-                        syncMarkSoon();
-                    },
-                    loop::fail);
-        });
     }
 
     private void finish(Commit commit) {

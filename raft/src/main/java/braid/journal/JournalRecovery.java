@@ -69,9 +69,9 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMa
         return new JournalRecovery(live, unused, mark.isReachedBy(live) && !goesOn ? mark : EndMark.UNREACHED);
     }
 
-    /** Returns whether the first commit must save a mark, even if the journal has no only copy by then. */
-    boolean isMarkDue() {
-        return mark.onlyCopy() || mark.equals(EndMark.UNREACHED) || (mark.equals(EndMark.START) && !live.isEmpty());
+    /** Returns whether the journal may have gone further than anything shows. Behind an exact mark, only a torn write can be missing. */
+    boolean endsInDoubt() {
+        return !live.isEmpty() && live.get(live.size() - 1).lacksTail() && !mark.exact();
     }
 
     /**
@@ -92,7 +92,7 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMa
 
     private boolean tryToSecure(Disk disk) throws IOException {
         // The mark comes first, since a header of this release says that there is one.
-        if ((mark.equals(EndMark.START) || mark.equals(EndMark.UNREACHED)) && !mark.save(disk, true)) {
+        if ((mark.equals(EndMark.START) || mark.equals(EndMark.UNREACHED)) && !mark.save(disk)) {
             return false;
         }
         try {
@@ -100,10 +100,13 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMa
             for (SegmentFile file : unused) {
                 file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
             }
-            if (!live.isEmpty()) {
-                live.get(live.size() - 1).secure();
+            if (live.isEmpty()) {
+                return true;
             }
-            return true;
+            StoredSegment last = live.get(live.size() - 1);
+            last.secure();
+            // The owner relies on all that was found, also on a last commit whose mark was not yet saved.
+            return mark.equals(EndMark.UNREACHED) || mark.movedTo(last).save(disk);
         } catch (Disk.FullException noRoom) {
             return false;
         }

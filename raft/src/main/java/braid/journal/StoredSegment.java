@@ -48,13 +48,13 @@ record StoredSegment(SegmentFile file, SegmentHeader header, int length, long fl
         // The header gets this release's version, so that an earlier one refuses the folder from now on.
         Bytes frames = content.slice(SegmentHeader.BYTES, length - SegmentHeader.BYTES);
         // A doubt stays until the next commit, with which the owner saves it.
-        Bytes tail = endsInDoubt() ? Bytes.EMPTY : Frame.head(Frame.TAIL, List.of(), header.salt());
+        Bytes tail = lacksTail() ? Bytes.EMPTY : Frame.head(Frame.TAIL, List.of(), header.salt());
         file.file().write(0, List.of(header.encode(), frames, tail));
         file.erase(length + tail.length(), content.length());
     }
 
     /** Returns whether a journal that ends with this segment may have gone further. Earlier releases left no sign either way. */
-    boolean endsInDoubt() {
+    boolean lacksTail() {
         return ending != Frame.TAIL && header.requiresTail();
     }
 

@@ -20,6 +20,7 @@ import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
 import braid.wire.Records;
+import braid.wire.Since;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class Replicas {
 
     private static final int MOST_BUSY_SHARDS = 32;
     private static final int MIN_SEGMENT_BYTES = 16 << 10;
+
+    @Since(9)
+    private static final int EXACT_MARK_VERSION = 9;
 
     /** Hears of a message from a later era, in which a replica's log has no part. The message has no other effect. */
     public interface SupersededListener {
@@ -149,7 +153,7 @@ public final class Replicas {
                     "The journal ends in a write that is torn or damaged. Until its replicas have caught up, they cannot make up for an empty disk.");
             replicas.all.forEach(replica -> replica.touch().onDoubtful());
         }
-        journal.markEndWhile(replicas::hasOnlyCopy);
+        journal.describeMarks(replicas::hasOnlyCopy, () -> transport.version() >= EXACT_MARK_VERSION);
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
     }

@@ -35,6 +35,7 @@ class JournalFaultsTest {
         private final List<Map<Character, String>> states = new ArrayList<>(List.of(Map.of()));
         private int oldestAllowed;
         private int lastSynced;
+        private boolean wasEverDamaged;
         private long releasing;
         private Journal journal;
 
@@ -66,15 +67,21 @@ class JournalFaultsTest {
             segments.clear();
             releasing = 0;
             journal = Journal.open(host, 2048, (record, place) -> remember(record.text(), place.segment()));
+            journal.describeMarks(() -> false, () -> true);
             if (random.nextBoolean()) {
                 journal.kept().allow(5_000, 0);
             }
             int found = states.lastIndexOf(values);
             assertThat(found).as("seed %d", world.seed()).isGreaterThanOrEqualTo(oldestAllowed);
-            if (found < lastSynced && found > 0) {
-                assertThat(journal.endedInDoubt())
+            if (found < lastSynced) {
+                assertThat(journal.wasCutBeforeItsMark())
                         .as("seed %d: a loss is noticed", world.seed())
                         .isTrue();
+            }
+            if (!wasEverDamaged && lastSynced > 0) {
+                assertThat(journal.wasCutBeforeItsMark() || journal.endedInDoubt())
+                        .as("seed %d: a torn write passes for damage", world.seed())
+                        .isFalse();
             }
             states.subList(found + 1, states.size()).clear();
             lastSynced = found;
@@ -111,6 +118,7 @@ class JournalFaultsTest {
             }
             List<String> files = host.disk().list("");
             int damage = random.nextInt(8);
+            wasEverDamaged |= damage <= 1;
             if (damage == 0) {
                 host.disk().flipRandomBit("");
                 oldestAllowed = 0;

@@ -58,7 +58,7 @@ class JournalTest {
     }
 
     @Test
-    void oneSyncServesAllWhoAskInOneTurn() {
+    void oneSyncOfRecordsAndOneOfTheMarkServeAllWhoAskInOneTurn() {
         long before = disk.syncs();
         var waiters = IntStream.range(0, 20)
                 .mapToObj(i -> {
@@ -67,7 +67,7 @@ class JournalTest {
                 })
                 .toList();
         waiters.forEach(world::await);
-        assertThat(disk.syncs() - before).isEqualTo(1);
+        assertThat(disk.syncs() - before).isEqualTo(2);
     }
 
     @Test
@@ -107,6 +107,35 @@ class JournalTest {
         save("bbbb");
         restart();
         assertThat(journal.endedInDoubt()).isFalse();
+    }
+
+    @Test
+    void aRecordThatAStartHasFoundIsMarkedThoughItsCommitWasNotFinished() throws IOException {
+        journal.describeMarks(() -> false, () -> true);
+        save("aaaa");
+        EndMark earlier = EndMark.load(disk);
+        save("bbbb");
+        earlier.save(disk); // The power went between the two syncs.
+        restart();
+        assertThat(replayed).containsExactly("aaaa", "bbbb");
+
+        host.crash();
+        disk.flipBit("journal-0", SegmentHeader.BYTES + 2 * Frame.OVERHEAD + 5);
+        restart();
+
+        assertThat(journal.wasCutBeforeItsMark()).isTrue();
+    }
+
+    @Test
+    void aMarkThatBecomesUnreadableIsReplaced() throws IOException {
+        save("aaaa");
+        disk.makeUnreadable("journal.end", 0);
+        save("bbbb");
+        host.crash();
+        disk.flipBit("journal-0", SegmentHeader.BYTES + 2 * Frame.OVERHEAD + 5);
+        restart();
+
+        assertThat(journal.wasCutBeforeItsMark()).isTrue();
     }
 
     @Test

@@ -35,7 +35,7 @@ class CostTest {
     }
 
     @Test
-    void aTickCostsANodeOneSyncAndTwoMessagesForEachPeer() {
+    void aTickCostsANodeOneSyncOfRecordsOneOfTheMarkAndTwoMessagesForEachPeer() {
         Cluster cluster = withShards(6);
         long messages = cluster.wires.messages;
         long syncs = syncs(cluster);
@@ -52,7 +52,7 @@ class CostTest {
         }
 
         assertThat(syncs(cluster) - syncs).isBetween(3L * ticks, 3L * ticks + 10);
-        assertThat(syncsOfTheMark(cluster, A) - ofTheMark).isBetween(7L, 8L);
+        assertThat(syncsOfTheMark(cluster, A) - ofTheMark).isBetween((long) ticks, ticks + 10L);
         assertThat(cluster.wires.messages - messages).isBetween(12L * ticks, 12L * ticks + 20);
     }
 
@@ -195,7 +195,7 @@ class CostTest {
         return NODES.stream().mapToLong(node -> syncs(cluster, node)).sum();
     }
 
-    /** Counts those that a commit waits for. */
+    /** Counts those of records. */
     private static long syncs(Cluster cluster, int node) {
         return cluster.host(node).disk().syncs() - syncsOfTheMark(cluster, node);
     }

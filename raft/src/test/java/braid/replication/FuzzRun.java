@@ -7,9 +7,10 @@ import braid.raft.Members;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ final class FuzzRun {
         heal();
         settle();
         restartBesideADeadNode();
+        damageEveryCopyOfTheLastWrite();
         return cluster.world.fingerprint();
     }
 
@@ -186,6 +188,29 @@ final class FuzzRun {
             long size = cluster.history(0).size();
             cluster.await(() -> cluster.history(0).size() > size);
         }
+    }
+
+    /** The power fails just after a commit, which is then damaged on every disk. No other entry may take its place. */
+    private void damageEveryCopyOfTheLastWrite() {
+        if (wanted.stream().anyMatch(voters -> voters.size() == 1)) {
+            return; // A node whose only copy is damaged does not start.
+        }
+        String last = "the last write";
+        cluster.write(last);
+        IntStream.range(0, NODES).forEach(cluster::crash);
+        for (int node = 0; node < NODES; node++) {
+            cluster.host(node).restart();
+            SimDisk disk = cluster.host(node).disk();
+            try {
+                for (JournalPlace place : JournalPlace.of(last, disk)) {
+                    disk.flipBit(place.file(), place.start());
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        IntStream.range(0, NODES).forEach(cluster::start);
+        cluster.run(3_000);
     }
 
     private void varyDetails(int node, int shard) {
@@ -313,7 +338,6 @@ final class FuzzRun {
     private void settle() {
         for (int i = 0; i < SHARDS; i++) {
             int shard = i;
-            recoverIfInDoubt(shard);
             cluster.await(() -> hasWantedMembers(shard));
             long size = cluster.history(shard).size();
             cluster.await(() -> cluster.history(shard).size() > size);
@@ -326,41 +350,6 @@ final class FuzzRun {
         assertThat(cluster.wires.raftMessages)
                 .as("Raft messages of idle shards")
                 .isEqualTo(raftMessages);
-    }
-
-    /**
-     * A torn write beside a lost disk looks like two lost disks, so the shard waits for an operator. {@link History} still
-     * demands every committed entry of the log that the operator chooses.
-     */
-    private void recoverIfInDoubt(int shard) {
-        if (cluster.world.tryRunUntil(() -> !isInDoubt(shard), 5_000_000)) {
-            return;
-        }
-        int best = replicaNodes(shard)
-                .boxed()
-                .max(Comparator.<Integer>comparingLong(
-                                node -> status(node, shard).lastTerm())
-                        .thenComparingLong(node -> status(node, shard).lastIndex()))
-                .orElseThrow();
-        cluster.trace(best, "is recovered by force");
-        cluster.replicas(best).forceRecover(shard, wanted.get(shard), 0);
-    }
-
-    private boolean isInDoubt(int shard) {
-        return cluster.leader(shard) == null
-                && damaged != NOBODY
-                && status(damaged, shard) != null
-                && status(damaged, shard).blank()
-                && replicaNodes(shard)
-                        .anyMatch(node -> node != damaged && status(node, shard).doubtful());
-    }
-
-    private IntStream replicaNodes(int shard) {
-        return IntStream.range(0, NODES).filter(node -> status(node, shard) != null);
-    }
-
-    private ReplicaStatus status(int node, int shard) {
-        return cluster.replicas(node).status(shard);
     }
 
     /** A shard with a single voter has no other disk to make up for a lost one. */

@@ -8,7 +8,6 @@ import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.testing.SimDisk;
-import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,14 +23,12 @@ class TwoLostDisksTest {
     private final TestCluster cluster = TestCluster.of(3);
     private final List<String> kept;
     private final SimDisk.Image older;
-    private final Bytes olderMark;
 
-    TwoLostDisksTest() throws IOException {
+    TwoLostDisksTest() {
         cluster.await(cluster.admin.createTable("orders", 48, "", 1));
         kept = cluster.write("orders", "old", 50);
         cluster.runFor(1_000);
         older = cluster.host(1).disk().copy();
-        olderMark = cluster.readFile(1, "journal.end");
         cluster.kill(2);
         cluster.write("orders", LOST, 1);
         cluster.kill(0, 1);
@@ -77,12 +74,10 @@ class TwoLostDisksTest {
     }
 
     @Test
-    void anOperatorCanRecoverFromADamagedLastWriteBesideAnEmptyDisk() throws IOException {
+    void anOperatorCanRecoverFromADamagedLastWriteWithoutItsMarkBesideAnEmptyDisk() throws IOException {
         damage(1);
-        try (var mark = cluster.host(1).disk().open("journal.end")) {
-            mark.write(0, olderMark); // As after a power cut.
-            mark.sync();
-        }
+        cluster.host(1).disk().delete("journal.end");
+        cluster.host(1).disk().syncFolder();
         cluster.wipe(0);
 
         start(0, 1, 2);

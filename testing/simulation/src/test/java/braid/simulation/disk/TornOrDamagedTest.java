@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
-import braid.simulation.DiskReturner;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
@@ -19,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A write is on two disks. After a power cut one is empty and the other damaged, so the shard must wait for an operator. */
+/** A write is on two disks. If both lose it after a power cut, the shard must wait for an operator. A torn write is no such loss. */
 final class TornOrDamagedTest extends Story {
     private static final String KEY = "Qz7#kW2$";
     private static final int TAIL_KIND = 4;
@@ -42,13 +40,13 @@ final class TornOrDamagedTest extends Story {
         assertThat(servesAfterLosingAWrite(500_000, 0, 1)).isFalse();
     }
 
-    @ExpectedToFail
+    @Test
     void damageToBothCopiesOfTheLastWriteBeforeAPowerCutIsNoticed() throws IOException {
-        assertThat(servesAfterLosingAWrite(0, 0, 1)).as(ExpectedToFail.SYMPTOM).isFalse();
+        assertThat(servesAfterLosingAWrite(0, 0, 1)).isFalse();
     }
 
     @Test
-    void aTornWriteBesideAnEmptyDiskWaitsUntilThatDiskIsBack() throws IOException {
+    void aTornWriteBesideAnEmptyDiskNeedsNoOperator() throws IOException {
         start(new Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT), 1, 1);
         List<Write> saved = save(5, i -> "key" + i);
         pass(1);
@@ -56,12 +54,9 @@ final class TornOrDamagedTest extends Story {
         SimDisk torn = node(1).host.disk();
         String journal = new String(contentOf(torn, "journal-0"), ISO_8859_1);
         torn.flipBit("journal-0", journal.lastIndexOf(TAIL_KIND)); // A next write has begun over the tail.
-        new DiskReturner(cluster, line -> {}).keepDiskOf(node(0));
         node(0).host.disk().wipe();
 
         cluster.nodes.forEach(SimNode::restart);
-        pass(5);
-        assertThat(cluster.leaderOf(0)).isEmpty();
 
         awaitHealth();
         assertThat(readToEnd(reader()).changes).containsExactlyInAnyOrderElementsOf(saved);
