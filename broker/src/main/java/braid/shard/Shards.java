@@ -158,7 +158,7 @@ public final class Shards {
                 context.config().tuning().historyBytesPerSecond());
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.partitionHeap = new PartitionHeap(context.catalog());
-        this.leading = new LeaderRounds(context);
+        this.leading = new LeaderRounds(context, () -> replicas().recentSyncMicros());
         this.registerHeap = new RegisterHeap(this);
         this.writerNames = new WriterNames(context);
 

@@ -51,6 +51,7 @@ final class GroupCommit {
     private boolean isHistoryHung;
     private long syncStartedAt;
     private long slowestSync;
+    private long lastSync;
     private long releasing;
     private long bytesWritten;
     private boolean copying;
@@ -151,6 +152,10 @@ final class GroupCommit {
         return slowest;
     }
 
+    long recentSyncMicros() {
+        return Math.max(lastSync, syncing ? loop.nowMicros() - syncStartedAt : 0);
+    }
+
     void tick() {
         ticksSyncing = syncing ? ticksSyncing + 1 : 0;
         slowTicksLeft = ticksSyncing >= STUCK_TICKS ? SLOWNESS_REMEMBERED_TICKS : Math.max(0, slowTicksLeft - 1);
@@ -210,7 +215,8 @@ final class GroupCommit {
 
     private void onSynced(List<Runnable> served) {
         syncing = false;
-        slowestSync = Math.max(slowestSync, loop.nowMicros() - syncStartedAt);
+        lastSync = loop.nowMicros() - syncStartedAt;
+        slowestSync = Math.max(slowestSync, lastSync);
         ticksSyncing = 0;
         listener.onSynced();
         served.forEach(Runnable::run);

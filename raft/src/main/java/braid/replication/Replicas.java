@@ -364,6 +364,11 @@ public final class Replicas {
         return commits.takeSlowestSyncMicros();
     }
 
+    /** Returns how long the last sync took, or the present one has so far if that is longer. */
+    public long recentSyncMicros() {
+        return commits.recentSyncMicros();
+    }
+
     public KeptSegments keptSegments() {
         return commits.keptSegments();
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * What the leaders on one node share: the moment at which they propose, which comes when all proxies have been heard, the
@@ -60,11 +61,11 @@ public final class LeaderRounds {
     private boolean isStartingRound;
     private boolean flushAfterEncoding;
 
-    public LeaderRounds(NodeContext context) {
+    public LeaderRounds(NodeContext context, LongSupplier syncMicros) {
         this.context = context;
         this.clock = new StampClock(context);
         this.formats = new BlockFormats(context.loop(), context.config().tuning(), context::tickMicros);
-        this.gate = WriteGate.of(context);
+        this.gate = WriteGate.of(context, syncMicros);
         this.gather = new Gather(context.loop(), context::tickMicros, this::paceMicros, this::flush);
     }
 

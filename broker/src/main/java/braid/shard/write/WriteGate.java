@@ -48,6 +48,15 @@ final class WriteGate {
     /** A batch that takes longer is held up by its own shard, and must not keep its account out of the others. */
     private static final long STUCK_MICROS = 400_000;
 
+    /**
+     * On a slow disk a batch may take so many of the node's syncs longer. Otherwise every batch would count as held up, and the gate
+     * would let in more than comes out.
+     */
+    private static final int SYNCS_BEFORE_STUCK = 4;
+
+    /** A leader whose sync takes longer hands over, so that is no measure of a commit. */
+    private static final long LONGEST_SYNC_MICROS = 1_000_000;
+
     /** A shorter wait is that of any burst, and is not reported. */
     private static final long NOTICED_MICROS = 50_000;
 
@@ -133,6 +142,7 @@ final class WriteGate {
 
     private final Loop loop;
     private final LongSupplier tickMicros;
+    private final LongSupplier syncMicros;
     private final Meter meter;
     private final int lightBytes;
     private final long leastWithoutLight;
@@ -152,10 +162,10 @@ final class WriteGate {
     private long tightUntil = Long.MIN_VALUE;
 
     /** Returns the gate of a node. */
-    static WriteGate of(NodeContext context) {
+    static WriteGate of(NodeContext context, LongSupplier syncMicros) {
         int unit = context.config().tuning().windowBytes();
         Tenants tenants = context.counters().tenants();
-        return new WriteGate(context.loop(), context::tickMicros, unit, context.host(), (source, bytes, heldBack) -> {
+        return new WriteGate(context.loop(), context::tickMicros, syncMicros, unit, context.host(), (source, bytes, heldBack) -> {
             Table table = context.catalog().table(source.table);
             tenants.count(Resource.WRITES, Tenant.table(table == null ? "" : table.name()), bytes, heldBack);
             tenants.count(Resource.WRITES, Tenant.token(source.token), bytes, heldBack);
@@ -165,11 +175,13 @@ final class WriteGate {
     /**
      * Makes a gate.
      *
+     * @param syncMicros how long the node's disk has lately taken for a sync
      * @param unitBytes what is always let in, however slowly it comes out
      */
-    WriteGate(Loop loop, LongSupplier tickMicros, int unitBytes, Heap heap, Meter meter) {
+    WriteGate(Loop loop, LongSupplier tickMicros, LongSupplier syncMicros, int unitBytes, Heap heap, Meter meter) {
         this.loop = loop;
         this.tickMicros = tickMicros;
+        this.syncMicros = syncMicros;
         this.meter = meter;
         this.lightBytes = unitBytes / LIGHT_DIVISOR;
         this.leastWithoutLight = (long) UNITS_WITHOUT_LIGHT * unitBytes;
@@ -316,7 +328,8 @@ final class WriteGate {
     }
 
     private void sweep() {
-        while (!oldestFirst.isEmpty() && loop.nowMicros() - oldestFirst.element().since > STUCK_MICROS) {
+        long stuckMicros = STUCK_MICROS + SYNCS_BEFORE_STUCK * Math.min(syncMicros.getAsLong(), LONGEST_SYNC_MICROS);
+        while (!oldestFirst.isEmpty() && loop.nowMicros() - oldestFirst.element().since > stuckMicros) {
             release(oldestFirst.element());
         }
         LongSummaryStatistics written = accounts.values().stream()

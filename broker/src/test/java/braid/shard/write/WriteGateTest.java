@@ -27,7 +27,8 @@ class WriteGateTest {
     private final Loop loop = world.host("node").loop();
     private final Map<Source, Long> written = new HashMap<>();
     private final List<Source> heldBack = new ArrayList<>();
-    private final WriteGate gate = new WriteGate(loop, () -> 2_000, MIB, () -> 512L * MIB, (source, bytes, held) -> {
+    private long syncMicros;
+    private final WriteGate gate = new WriteGate(loop, () -> 2_000, () -> syncMicros, MIB, () -> 512L * MIB, (source, bytes, held) -> {
         written.merge(source, bytes, Long::sum);
         if (held) {
             heldBack.add(source);
@@ -106,6 +107,19 @@ class WriteGateTest {
         send(FLOOD, MIB, waits::add);
         world.runFor(600_000);
 
+        assertThat(waits).hasSize(1);
+    }
+
+    @Test
+    void batchesThatWaitForASlowDiskKeepTheGateShut() {
+        syncMicros = 300_000;
+        gate.offer(FLOOD, -1, 16 * MIB, loop.nowMicros(), (pass, waited) -> {});
+        List<Long> waits = new ArrayList<>();
+        send(FLOOD, MIB, waits::add);
+        world.runFor(1_500_000);
+        assertThat(waits).isEmpty();
+
+        world.runFor(300_000);
         assertThat(waits).hasSize(1);
     }
 
