@@ -29,11 +29,16 @@ final class Leadership {
 
     private record Trial(int voter, long index) {}
 
+    /** A round of confirmation, and the most that a follower may have committed by itself when it was asked for. */
+    private record Round(long number, long vouched) {}
+
     private final ReplicaState self;
     private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
     /** The commit index at each of the last ticks, oldest first. Only status depends on it. */
     private final Deque<Long> recentCommits = new ArrayDeque<>();
+
+    private final Deque<Round> unconfirmed = new ArrayDeque<>();
 
     private List<Integer> wantedVoters;
     /** Those of them that stay learners for now. */
@@ -123,7 +128,12 @@ final class Leadership {
     }
 
     long askForConfirmation() {
-        return ++askedRound;
+        long vouched = 0;
+        for (Progress follower : followers) {
+            vouched = Math.max(vouched, follower.vouched());
+        }
+        unconfirmed.add(new Round(++askedRound, vouched));
+        return askedRound;
     }
 
     long confirmedRound() {
@@ -239,7 +249,7 @@ final class Leadership {
 
     void flush() {
         advanceCommit();
-        if (confirmedRound < askedRound) {
+        if (!unconfirmed.isEmpty()) {
             advanceConfirmation();
         }
         if ((!wantedVoters.isEmpty() || self.members().isInFlux()) && mayChangeMembers()) {
@@ -316,14 +326,20 @@ final class Leadership {
                 : 0;
     }
 
-    /** A follower may have shown its readers what is not known here to be committed, so that one's answer is needed too. */
+    /**
+     * A follower may have shown its readers what is not known here to be committed, so that one's answer is needed too. What it was
+     * vouched after a round was asked for does not count, or a silent follower would hold that round up for as long as writes go on.
+     */
     private void advanceConfirmation() {
-        long round = reachedByMajority(this::confirmedBy);
+        long byMajority = reachedByMajority(this::confirmedBy);
+        long byVouched = byMajority;
         for (Progress follower : followers) {
-            round = follower.vouched() > self.commit() ? Math.min(round, follower.confirmed()) : round;
+            byVouched = follower.vouched() > self.commit() ? Math.min(byVouched, follower.confirmed()) : byVouched;
         }
-        if (round > confirmedRound) {
-            confirmedRound = round;
+        for (Round next = unconfirmed.peek();
+                next != null && next.number <= (next.vouched > self.commit() ? byVouched : byMajority);
+                next = unconfirmed.peek()) {
+            confirmedRound = unconfirmed.remove().number;
             confirmedCommit = self.commit();
         }
         followers.forEach(follower -> follower.askToConfirm(askedRound));

@@ -53,7 +53,10 @@ final class HostedReplica implements Replica {
     private final ReplicaIo io;
     private final Raft raft;
     private final StateMachine machine;
-    private final Queue<Confirmation> confirmations = new ArrayDeque<>();
+    private final Queue<Confirmation> unconfirmed = new ArrayDeque<>();
+    /** These have their final index, so that later rounds cannot put them off. */
+    private final Queue<Confirmation> confirmed = new ArrayDeque<>();
+
     private Standing standing;
     private long termFollowed = -1;
     private int leaderFollowed = NO_LEADER;
@@ -364,19 +367,28 @@ final class HostedReplica implements Replica {
             return CompletableFuture.completedFuture(false);
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        confirmations.add(new Confirmation(term(), drive(Raft::askForConfirmation), index, result));
+        unconfirmed.add(new Confirmation(term(), drive(Raft::askForConfirmation), index, result));
         return result;
     }
 
     private void settleConfirmations() {
-        for (Confirmation next = confirmations.peek(); next != null; next = confirmations.peek()) {
-            boolean leads = isLeader() && next.term == term();
-            if (leads
-                    && (next.round > raft.confirmedRound() || Math.max(next.index, raft.confirmedCommit()) > applied)) {
+        while (!unconfirmed.isEmpty()
+                && (!leadsFor(unconfirmed.element()) || unconfirmed.element().round <= raft.confirmedRound())) {
+            Confirmation next = unconfirmed.remove();
+            confirmed.add(
+                    new Confirmation(next.term, next.round, Math.max(next.index, raft.confirmedCommit()), next.result));
+        }
+        for (Confirmation next = confirmed.peek(); next != null; next = confirmed.peek()) {
+            boolean leads = leadsFor(next);
+            if (leads && next.index > applied) {
                 return;
             }
-            confirmations.remove().result.complete(leads);
+            confirmed.remove().result.complete(leads);
         }
+    }
+
+    private boolean leadsFor(Confirmation confirmation) {
+        return isLeader() && confirmation.term == term();
     }
 
     /** Does as {@link #drive}, for a call with no result. */

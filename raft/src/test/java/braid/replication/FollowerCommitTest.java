@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Confirm;
+import braid.raft.RaftMessage.Confirmed;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,8 +121,7 @@ class FollowerCommitTest {
         CompletableFuture<Void> pause = new CompletableFuture<>();
         cluster.ledger(A).replica.pauseApplying(pause);
 
-        CompletableFuture<Long> seen =
-                cluster.ledger(A).replica.confirmCommitted().thenApply(leads -> leads ? cluster.ledger(A).applied : 0);
+        CompletableFuture<Long> seen = readThePresent();
         cluster.run(20);
         cluster.wires.sift(A, B, body -> false);
         cluster.run(200);
@@ -129,6 +129,61 @@ class FollowerCommitTest {
         cluster.await(seen::isDone);
 
         assertThat(seen).isCompletedWithValue(index);
+    }
+
+    @Test
+    void aReadOfThePresentOutlastsAVouchedFollowerThatDies() {
+        cluster.host(C).disk().setStalled(true);
+        cluster.crash(B);
+        long index = cluster.ledger(A).propose(Bytes.utf8("order"));
+        cluster.run(20);
+
+        CompletableFuture<Long> seen = readThePresent();
+        cluster.run(500);
+        assertThat(seen).as("the dead follower may have shown the entry").isNotDone();
+        cluster.host(C).disk().setStalled(false);
+        cluster.run(100);
+
+        assertThat(seen).isCompletedWithValue(index);
+    }
+
+    @Test
+    void aReadOfThePresentDoesNotWaitForASilentFollowerThatIsVouchedLaterEntries() {
+        cluster.host(C).disk().setSyncTime(Duration.ofMillis(30));
+        cluster.wires.sift(B, A, body -> body instanceof Ack || body instanceof Confirmed);
+        cluster.keepWriting(1, 10_000);
+        cluster.run(100);
+
+        CompletableFuture<Long> seen = readThePresent();
+        cluster.run(500);
+
+        assertThat(seen).isDone();
+    }
+
+    @Test
+    void aReadOfThePresentDoesNotWaitForTheEntriesOfLaterReads() {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        cluster.ledger(A).replica.pauseApplying(pause);
+        cluster.ledger(A).propose(Bytes.utf8("order"));
+        cluster.run(20);
+        CompletableFuture<Long> first = readThePresent();
+        cluster.run(20);
+        for (int i = 0; i < 100; i++) {
+            cluster.ledger(A).propose(Bytes.utf8("later"));
+        }
+        cluster.run(100);
+        CompletableFuture<Long> second = readThePresent();
+        cluster.run(20);
+
+        pause.complete(null);
+
+        assertThat(cluster.world.await(first)).isLessThan(cluster.world.await(second));
+    }
+
+    /** Returns how much A has applied when it answers, or 0 if it does not lead. */
+    private CompletableFuture<Long> readThePresent() {
+        Ledger leader = cluster.ledger(A);
+        return leader.replica.confirmCommitted().thenApply(leads -> leads ? leader.applied : 0);
     }
 
     private static Cluster withReaders(int voters) {
