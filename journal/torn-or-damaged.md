@@ -43,7 +43,7 @@ A torn write beside an empty disk now waits for a forced recovery, unless the th
 The replication's random runs met this in 3 of 1,500 seeds. They now force that recovery, and still demand every committed entry. The whole cluster's runs put an old copy of the lost disk back instead (`DiskReturner`), since their Kafka teams accept no recovery.
 No fault was taken out of either.
 
-## What stays
+## What stayed, until [the second sync](second-sync.md)
 
 - `journal.end` and its worker stay, though the plan was to delete the worker. Without it, two *damaged* disks would go unseen for as long as the kernel keeps the mark unwritten, where now that is 0.25 s. So this change adds code.
 - Two disks that are both damaged within their last 0.25 s before a power cut are only doubtful, and the shard goes on. A disk that silently returns a sector's earlier content looks like an old disk.
