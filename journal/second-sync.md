@@ -31,6 +31,14 @@ It would also need a second kind of ack for a leader whose disk stalls, and the 
 
 A sync of the mark took 0.33 ms at the median on a busy virtual disk, beside 0.51 ms for 100 KB of records. It runs in the same job, so no thread is woken for it.
 
+Tidewell on three nodes, on a quiet machine of 32 cores, three runs of each in turn, in ms. Every delivery was right. The median rose by about 0.5 ms, and the p99 is within the noise.
+
+| | Before | With the second sync |
+| --- | --- | --- |
+| Readers' p50 | 8.4, 8.1, 7.5 | 8.5, 9.2, 8.2 |
+| Readers' p99 | 14.6, 15.0, 15.7 | 15.4, 15.5, 15.0 |
+| Acknowledgements' p50 | 10.3, 9.3, 8.3 | 10.0, 10.7, 9.5 |
+
 On a slow disk a commit takes up to twice as long. [The last attempt](bugs/power-cut-hid-damage.md) failed two tests for that, which showed [a bug of the write gate](bugs/gate-leaked-on-slow-disks.md). These are eight random sequences of each, in simulated seconds:
 
 | | One sync | Two syncs | Two, and the gate mended |
