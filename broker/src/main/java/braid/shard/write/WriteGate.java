@@ -165,11 +165,12 @@ final class WriteGate {
     static WriteGate of(NodeContext context, LongSupplier syncMicros) {
         int unit = context.config().tuning().windowBytes();
         Tenants tenants = context.counters().tenants();
-        return new WriteGate(context.loop(), context::tickMicros, syncMicros, unit, context.host(), (source, bytes, heldBack) -> {
-            Table table = context.catalog().table(source.table);
-            tenants.count(Resource.WRITES, Tenant.table(table == null ? "" : table.name()), bytes, heldBack);
-            tenants.count(Resource.WRITES, Tenant.token(source.token), bytes, heldBack);
-        });
+        return new WriteGate(
+                context.loop(), context::tickMicros, syncMicros, unit, context.host(), (source, bytes, heldBack) -> {
+                    Table table = context.catalog().table(source.table);
+                    tenants.count(Resource.WRITES, Tenant.table(table == null ? "" : table.name()), bytes, heldBack);
+                    tenants.count(Resource.WRITES, Tenant.token(source.token), bytes, heldBack);
+                });
     }
 
     /**

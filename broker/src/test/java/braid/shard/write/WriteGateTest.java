@@ -28,12 +28,13 @@ class WriteGateTest {
     private final Map<Source, Long> written = new HashMap<>();
     private final List<Source> heldBack = new ArrayList<>();
     private long syncMicros;
-    private final WriteGate gate = new WriteGate(loop, () -> 2_000, () -> syncMicros, MIB, () -> 512L * MIB, (source, bytes, held) -> {
-        written.merge(source, bytes, Long::sum);
-        if (held) {
-            heldBack.add(source);
-        }
-    });
+    private final WriteGate gate =
+            new WriteGate(loop, () -> 2_000, () -> syncMicros, MIB, () -> 512L * MIB, (source, bytes, held) -> {
+                written.merge(source, bytes, Long::sum);
+                if (held) {
+                    heldBack.add(source);
+                }
+            });
 
     private final long startedAt = loop.nowMicros();
     private long pipeFreeAt = startedAt;
