@@ -19,6 +19,7 @@ final class Election {
     private final TermInquiry inquiry;
     private final Predicate<LogPosition> leastLog;
     private final Runnable enterNextTerm;
+    private final Patience patience = new Patience();
     private long votedTerm;
     private @Nullable Ballot trial;
     private @Nullable Ballot binding;
@@ -48,6 +49,11 @@ final class Election {
         ticksLeft = COURTESY_TICKS + turn();
     }
 
+    void onLeaderKnown() {
+        withdraw();
+        patience.reset();
+    }
+
     /** There is no leader, and a new chance to elect one. Voters stand in their order, so that votes do not split. */
     void hurry() {
         attempts = 0;
@@ -60,6 +66,7 @@ final class Election {
     /** Called while there is no leader. */
     void tick() {
         leaderlessMicros += Raft.TICK_MICROS;
+        patience.tick();
         if ((self.isStateSaved() || standsUnsaved()) && --ticksLeft <= 0) {
             startTrial();
         }
@@ -91,6 +98,7 @@ final class Election {
             castVote(canvass.last());
         }
         if (canvass.binding() || canvass.last().isAfter(self.log.last()) || comesFirst(node)) {
+            patience.onTrialBacked(self.term());
             trial = null;
             ticksLeft = Math.max(ticksLeft, COURTESY_TICKS);
         }
@@ -103,6 +111,7 @@ final class Election {
     }
 
     void onVote(int node, long incarnation, Vote vote) {
+        patience.onAnswered();
         Ballot ballot = vote.binding() ? binding : trial;
         if (ballot != null && !self.ancestry.lacks(vote.committed())) {
             ballot.add(node, incarnation, vote);
@@ -141,6 +150,7 @@ final class Election {
         if (trial != null
                 && trial.isWon()
                 && victory() == null
+                && patience.isOver()
                 && (leaderlessMicros < Raft.LONG_SILENCE_MICROS || self.environment.hasAskedAround())) {
             stand();
         }
@@ -164,6 +174,7 @@ final class Election {
 
     private Ballot canvass(boolean isBinding) {
         Ballot ballot = new Ballot(self.isTrusted(), self.members());
+        patience.onAsked();
         boolean unsaved = standsUnsaved();
         ballot.add(self.node, self.incarnation, vote(isBinding, unsaved));
         for (int voter : ballot.everyone()) {
@@ -192,6 +203,7 @@ final class Election {
 
     private void castVote(LogPosition candidateLog) {
         votedTerm = self.term();
+        patience.onVoted();
         if (candidateLog.index() == 0 && self.mayFound()) {
             self.ceaseToBeBlank(); // A founder has lost nothing, even if power fails before the first entry reaches it.
         }

@@ -477,11 +477,11 @@ public final class Raft {
             // What a lost leader has left in a narrow link may trickle in for seconds, and must not call off each
             // election.
             if (self.reaches(node)) {
-                election().withdraw();
+                election().onLeaderKnown();
             }
             following.onAppend(node, append);
         } else if (body instanceof Install install) {
-            election().withdraw();
+            election().onLeaderKnown();
             following.onInstall(node, install.checkpoint());
         } else if (body instanceof Canvass canvass) {
             loseLeaderIf(node);
@@ -557,7 +557,7 @@ public final class Raft {
     private void leadIfElected() {
         Ballot victory = election == null ? null : election.victory();
         if (victory != null) {
-            election().withdraw();
+            election().onLeaderKnown();
             self.becomeTrusted();
             self.leadsUnsaved = victory.isUnsaved(self.node);
             // A log starts by naming its members, so that no replica depends on what its maker told it.

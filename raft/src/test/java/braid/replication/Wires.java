@@ -37,6 +37,9 @@ final class Wires {
     /** Sees every message as it is sent. */
     Consumer<Sent> tap = sent -> {};
 
+    /** What every message takes on top of a short way's time. */
+    long delayMicros;
+
     long messages;
     long raftMessages;
     private final World world;
@@ -145,7 +148,7 @@ final class Wires {
         if (cuts.contains(direction) || random.nextDouble() < mishapChance) {
             return;
         }
-        long arrival = lastArrival.merge(direction, world.nowMicros() + random.nextLong(100, 400), Math::max);
+        long arrival = lastArrival.merge(direction, world.nowMicros() + delayMicros + random.nextLong(100, 400), Math::max);
         boolean late = random.nextDouble() < mishapChance;
         if (late || random.nextDouble() < mishapChance) {
             world.schedule(random.nextLong(1L << random.nextInt(10, 23)), () -> receiver.accept(sent));
