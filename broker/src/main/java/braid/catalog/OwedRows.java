@@ -25,6 +25,11 @@ public record OwedRows(int table, String source, Bytes key, long ticket) {
         return KeyDigest.of(key).nameIn(table) + "/" + source;
     }
 
+    /** Returns the debts of the same rows, which the sources of one table each have. */
+    public List<OwedRows> ofAllSources(Catalog catalog) {
+        return catalog.all(KIND, KeyDigest.of(key).nameIn(table) + "/");
+    }
+
     public boolean isOfOneRow() {
         return key.length() > 0;
     }

@@ -36,6 +36,9 @@ public interface Connector {
 
         /** Returns the rows that the source owes, as far as this node has heard. */
         List<OwedRows> owed();
+
+        /** Tells whether a debt stands, and no other source may yet find that row. */
+        CompletableFuture<Boolean> owesAlone(OwedRows row);
     }
 
     /**
@@ -43,9 +46,11 @@ public interface Connector {
      *
      * @param progress the ids of those that get its progress records
      * @param unfilled the ids of those whose first copy is about to begin
+     * @param delivered an erased row among these is owed by no other source either
+     * @param missing the erased rows that its database lacks. The last source goes on owing such a row, until it has deleted it.
      */
     @Since(9)
-    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered) {}
+    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered, List<OwedRows> missing) {}
 
     /** One node's work on one revision of a source. */
     interface Run {

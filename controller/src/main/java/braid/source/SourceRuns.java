@@ -119,6 +119,12 @@ public final class SourceRuns {
                         .filter(rows -> rows.source().equals(source.name()))
                         .toList();
             }
+
+            @Override
+            public CompletableFuture<Boolean> owesAlone(OwedRows row) {
+                return CompletableFuture.supplyAsync(
+                        () -> row.ofAllSources(context.catalog()).equals(List.of(row)), context.loop());
+            }
         });
     }
 

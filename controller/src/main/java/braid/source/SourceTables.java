@@ -104,7 +104,12 @@ public final class SourceTables {
                 .forEach(table -> draft.put(ProgressTable.KIND, table, new ProgressTable(table)));
         note.notes().delivered().stream()
                 .filter(rows -> rows.equals(catalog.get(OwedRows.KIND, rows.name())))
+                .flatMap(rows -> rows.isOfOneRow() ? rows.ofAllSources(catalog).stream() : Stream.of(rows))
                 .forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
+        note.notes().missing().stream()
+                .filter(row -> row.equals(catalog.get(OwedRows.KIND, row.name())))
+                .filter(row -> row.ofAllSources(catalog).size() > 1)
+                .forEach(row -> draft.remove(OwedRows.KIND, row.name()));
         note.notes().unfilled().forEach(table -> owe(draft, table, source, Bytes.EMPTY));
     }
 

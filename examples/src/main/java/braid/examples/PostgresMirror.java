@@ -92,7 +92,7 @@ public final class PostgresMirror {
                     SELECT format(statement, t, names, vals, (
                             SELECT format('sha256(convert_to(ROW(%s)::text, ''UTF8''))', string_agg(quote_ident(attname), ', ' ORDER BY attnum))
                             FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
-                            WHERE indrelid = t AND indisprimary))
+                            WHERE indrelid = t AND indisprimary), (SELECT 'ONLY' FROM pg_class WHERE oid = t AND relkind <> 'p'))
                         INTO statement FROM pg_temp.typed(t, fields, is_whole);
                     name := set_config(setting, 'pg_temp.f' || md5(statement), true);
                     IF to_regproc(name) IS NULL THEN
@@ -111,8 +111,8 @@ public final class PostgresMirror {
                 remove CONSTANT text := '
                     WITH found AS (SELECT ctid AS place, %4$s AS hash, EXISTS (SELECT FROM braid_owners WHERE braid_table = $2
                             AND braid_row = %4$s AND braid_key <> $3 AND braid_position > $4) AS is_kept
-                        FROM %1$s WHERE (%2$s) = (%3$s) FOR UPDATE),
-                    rows AS (DELETE FROM %1$s WHERE (%2$s) = (%3$s) AND ctid IN (SELECT place FROM found WHERE NOT is_kept)),
+                        FROM %5$s %1$s WHERE (%2$s) = (%3$s) FOR UPDATE),
+                    rows AS (DELETE FROM %5$s %1$s WHERE (%2$s) = (%3$s) AND ctid IN (SELECT place FROM found WHERE NOT is_kept)),
                     owners AS (DELETE FROM braid_owners
                         WHERE braid_table = $2 AND braid_row = ANY (ARRAY(SELECT hash FROM found WHERE NOT is_kept)))
                     SELECT bool_or(is_kept) IS NOT TRUE FROM found';

@@ -227,6 +227,32 @@ class ExamplesTest {
     }
 
     @Test
+    void aMirrorLeavesTheRowsOfATableThatInherits(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String tables = "CREATE TABLE bills (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (bills);"
+                + "INSERT INTO old VALUES (1), (2)";
+        postgres.execute(tables + "; INSERT INTO bills VALUES (1), (2)");
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("books", url, "", "", List.of("*.*"), List.of(), "books", 64))
+                .join();
+        try (Connection first = postgres.connect();
+                Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            inMirror.execute(tables);
+            Process mirror = launch(PostgresMirror.class, cluster.servers(), "books.public.bills", "bills", mirrorUrl);
+            awaitEqual("SELECT count(*) FROM ONLY bills", first, second, mirror);
+            postgres.execute("DELETE FROM ONLY bills WHERE id = 1");
+            awaitEqual("SELECT count(*) FROM ONLY bills", first, second, mirror);
+
+            assertThat(count(second, "SELECT count(*) FROM old")).isEqualTo(2);
+        }
+        sources.drop(source, false).join();
+    }
+
+    @Test
     void aMirrorFindsEachRowByItsKey(@TempDir Path folder) throws Exception {
         postgres = new Postgres(folder);
         String table = "CREATE TABLE items (id int PRIMARY KEY) WITH (autovacuum_enabled = off)";

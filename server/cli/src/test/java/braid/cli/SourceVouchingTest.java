@@ -1,5 +1,7 @@
 package braid.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
@@ -115,6 +117,72 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(rowsAfter(read("shop.public.files", Start.snapshot()))).hasSize(1);
         awaitEqual("users");
         assertThat(changes(USERS)).noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"truncate users", "drop table users_1", "drop table users"})
+    void anErasedRowGetsItsDeleteThoughNoSweepFindsIt(String removal) throws Exception {
+        sql("""
+                create table users (id int primary key) partition by range (id); create table other (id int primary key);
+                create table users_1 partition of users for values from (0) to (10); insert into users values (1), (2)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        shell.run("erase", USERS, "{\"id\":1}", "--force").succeeded();
+        sql(removal);
+        shell.run("source", "resume", "shop").succeeded();
+
+        assertThat(read(USERS, Start.snapshot())).isEmpty();
+        assertThat(changes(USERS).stream().skip(2).filter(Change::isDelete).map(Change::keyText))
+                .containsExactlyInAnyOrder("{\"id\":1}", "{\"id\":2}");
+    }
+
+    @Test
+    void ofTwoSourcesNeitherDeletesAnErasedRowThatTheOtherStillHas() throws Exception {
+        for (int part = 0; part < 2; part++) {
+            postgres.execute("create database part" + part + " owner app");
+            in(part, "create table users (id int primary key); insert into users values (" + part + ")");
+            addPart(part);
+            catchUp("p" + part);
+        }
+        shell.run("source", "pause", "p1").succeeded();
+        shell.run("erase", USERS, "{\"id\":1}", "--force").succeeded();
+        for (int marker = 0; marker < 4; marker++) {
+            catchUp("p0");
+        }
+        shell.run("source", "resume", "p1").succeeded();
+
+        assertThat(read(USERS, Start.snapshot())).hasSize(2);
+        assertThat(changes(USERS).stream().skip(2)).isNotEmpty().noneMatch(Change::isDelete);
+    }
+
+    @Test
+    void aSnapshotAfterARepairWaitsForASuspendedPartitionUntilThatIsMended() throws Exception {
+        sql("""
+                create table users (id int primary key) partition by range (id);
+                create table users_1 partition of users for values from (0) to (10);
+                create table users_2 partition of users for values from (10) to (20); insert into users values (1), (11)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        sql("delete from users where id = 11; insert into users values (12)");
+        sql("alter table users_2 enable row level security, force row level security");
+        await("an idle slot", () -> postgres.query("select 1 from pg_replication_slots where active")
+                .isEmpty());
+        postgres.query("select pg_drop_replication_slot('braid_shop')");
+        shell.run("source", "resume", "shop");
+        awaitState(SourceState.NEEDS_REPAIR);
+        shell.run("source", "repair", "shop").succeeded();
+        await("the other partition", () -> status().progress().count(TableState.LIVE) == 1);
+
+        CompletableFuture<List<Change>> users = CompletableFuture.supplyAsync(() -> read(USERS, Start.snapshot()));
+        catchUp("shop");
+        catchUp("shop");
+        assertThat(users).isNotDone();
+        sql("alter table users_2 disable row level security");
+        assertThat(rowsAfter(users.get())).containsOnlyKeys("{\"id\":1}", "{\"id\":12}");
     }
 
     @Test

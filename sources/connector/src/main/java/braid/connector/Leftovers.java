@@ -13,7 +13,6 @@ import braid.postgres.SourceConfig;
 import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.wire.Bytes;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,7 +89,7 @@ final class Leftovers {
      *     position beyond that, so only that of a change will do there.
      */
     boolean sweepSome(Checkpoint checkpoint, long savedLsn) throws InterruptedException {
-        Position at = endOf(checkpoint.generation(), savedLsn);
+        Position at = OwnChanges.endOf(checkpoint.generation(), savedLsn);
         if (pending.isEmpty()
                 || savedLsn == 0
                 || checkpoint.heardThroughMicros() == 0 // No survey has said yet which tables there are.
@@ -181,7 +180,7 @@ final class Leftovers {
         client.await(writer.flush());
         boolean isNews = rows.target().equals(TableNames.ofNews(spec));
         rows.scan(client, (key, row) -> {
-            Bytes drop = dropOf(row, checkpoint);
+            Bytes drop = OwnChanges.of("drop", spec, row.schema(), row.table(), checkpoint);
             gone.add(nameOf(row));
             writer.write(
                     rows.target(),
@@ -191,29 +190,6 @@ final class Leftovers {
                     positions.nextAfter(at));
             unsaved.add(key.length() + drop.length());
         });
-    }
-
-    /** Returns what the capture would have said, had it seen the table go. */
-    private Bytes dropOf(Row row, Checkpoint checkpoint) {
-        Position at = endOf(checkpoint.generation(), checkpoint.lsn());
-        ObjectNode drop = Json.object().put("op", "drop");
-        drop.putObject("source")
-                .put("connector", "postgresql")
-                .put("name", spec.name())
-                .put("db", config.url().database())
-                .put("schema", row.schema())
-                .put("table", row.table())
-                .put("txId", 0)
-                .put("lsn", at.lsn())
-                .put("ts_ms", checkpoint.commitMicros() / 1000)
-                .put("ts_us", checkpoint.commitMicros())
-                .put("position", at.toString());
-        return Json.write(drop);
-    }
-
-    /** A checkpoint's commit ends at its LSN, and the next commit can begin there. */
-    private static Position endOf(long generation, long checkpointLsn) {
-        return new Position(generation, checkpointLsn - 1, 0);
     }
 
     private boolean selects(Row row, String root) {

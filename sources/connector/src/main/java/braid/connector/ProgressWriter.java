@@ -4,7 +4,6 @@ import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Feed;
 import braid.postgres.Checkpoint;
-import braid.postgres.Position;
 import braid.postgres.Table;
 import braid.protocol.Arguments;
 import braid.protocol.ReadProtocol.Edge;
@@ -106,8 +105,7 @@ final class ProgressWriter {
                                 .plus(writtenThroughMicros, ChronoUnit.MICROS)
                                 .toString());
         incompleteIn(checkpoint).forEach(value.putArray("except")::add);
-        // The checkpoint's commit ends at its LSN, and the next commit can begin there.
-        Bytes at = positions.nextAfter(new Position(checkpoint.generation(), checkpoint.lsn() - 1, 0));
+        Bytes at = positions.nextAfter(OwnChanges.endOf(checkpoint.generation(), checkpoint.lsn()));
         writer.put(table().name(), Json.write(key), Json.write(value), at);
     }
 

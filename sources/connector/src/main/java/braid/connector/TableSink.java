@@ -1,5 +1,7 @@
 package braid.connector;
 
+import org.jspecify.annotations.Nullable;
+import braid.catalog.OwedRows;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.BraidClient;
@@ -52,6 +54,7 @@ final class TableSink implements ChangeSink {
     private final Map<String, Position> firstRows = new HashMap<>();
 
     private Optional<Checkpoint> latest;
+    private Position marker = new Position(0, 0, 0);
     private volatile long savedLsn;
     private boolean hasBegun;
 
@@ -77,7 +80,7 @@ final class TableSink implements ChangeSink {
         this.scout = new SweepScout(client, writer, spec.name());
         this.deletions = new Deletions(client, writer, unsaved, positions);
         this.registry = registry;
-        this.debts = new RowDebts(registry, targets, this::nameOf);
+        this.debts = new RowDebts(client, registry, targets, this::nameOf);
         this.progress = new ProgressWriter(client, writer, spec, targets, positions, debts::lackingErasedRows);
         Optional<StateFormat.State> stored = stateIn(writer, source);
         hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
@@ -128,9 +131,9 @@ final class TableSink implements ChangeSink {
         switch (change.op()) {
             case CREATE, UPDATE, READ -> {
                 firstRows.putIfAbsent(change.table(), change.position());
-                writer.put(table, keyOf(change), Bytes.of(change.value()), positions.of(change.position()));
+                write(table, change, Bytes.of(change.value()), List.of());
             }
-            case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
+            case DELETE -> write(table, change, null, headerOf(change));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
                 if (beginsFirstCopy(change.definition())) {
@@ -171,6 +174,7 @@ final class TableSink implements ChangeSink {
 
     @Override
     public void onMarker(Position place) {
+        marker = place;
         if (deletions.arePending()) {
             positions.pass(place);
         }
@@ -192,6 +196,7 @@ final class TableSink implements ChangeSink {
         progress.writeIfReady();
         sweepBefore(checkpoint);
         Set<String> unswept = leftovers.pending();
+        List<OwedRows> paid = debts.pay(checkpoint, unswept, (table, key) -> deleteErased(table, key, checkpoint));
         Bytes state = format.write(
                 source.identity(),
                 source.beginning().ticket(),
@@ -205,7 +210,7 @@ final class TableSink implements ChangeSink {
             }
         });
         progress.prepare(checkpoint, unswept, saved);
-        debts.settle(checkpoint, unswept, saved);
+        debts.settle(paid, saved);
         return saved;
     }
 
@@ -221,6 +226,20 @@ final class TableSink implements ChangeSink {
     /** Waits until all changes so far are saved. */
     void flush() {
         client.await(writer.flush());
+    }
+
+    private void write(String table, CapturedChange change, @Nullable Bytes value, List<Header> headers) {
+        Bytes key = Bytes.of(requireNonNull(change.key()));
+        writer.write(table, key, value, headers, positions.of(change.position()));
+        debts.onWritten(table, key);
+    }
+
+    /** Nothing tells any more which partition had the row, so the header names the table in Braid's spelling. */
+    private void deleteErased(String table, Bytes key, Checkpoint checkpoint) {
+        String[] root = TableNames.rootIn(spec, table).split("\\.", 2);
+        Header header = new Header(DELETE_HEADER, OwnChanges.of("d", spec, root[0], root[1], checkpoint));
+        writer.write(table, key, null, List.of(header), positions.nextAfter(marker));
+        progress.onChange();
     }
 
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
@@ -253,7 +272,7 @@ final class TableSink implements ChangeSink {
     }
 
     private void note(List<Integer> progressTables, List<Integer> unfilled) {
-        client.await(registry.note(new Connector.TableNotes(progressTables, unfilled, List.of())));
+        client.await(registry.note(new Connector.TableNotes(progressTables, unfilled, List.of(), List.of())));
     }
 
     private void tell(CapturedChange news) {
@@ -270,10 +289,6 @@ final class TableSink implements ChangeSink {
 
     private String nameOf(Table table) {
         return namesByRoot.computeIfAbsent(table.root(), root -> TableNames.of(spec, table));
-    }
-
-    private static Bytes keyOf(CapturedChange change) {
-        return Bytes.of(requireNonNull(change.key()));
     }
 
     static List<Header> headerOf(CapturedChange change) {

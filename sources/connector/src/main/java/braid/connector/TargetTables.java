@@ -39,6 +39,15 @@ final class TargetTables {
         return namesById.getOrDefault(id, "");
     }
 
+    /** Finds out the name of a table that only other sources have written to since this run began. */
+    void learnOf(int id) {
+        if (!namesById.containsKey(id)) {
+            client.await(client.admin().list()).stream()
+                    .filter(table -> table.id() == id)
+                    .forEach(this::learn);
+        }
+    }
+
     /** Returns a table, which may be new and not keep its values yet. Another source may be making the same. */
     Feed make(String name, int partitions) {
         if (!known.containsKey(name)) {

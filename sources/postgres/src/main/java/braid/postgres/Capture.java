@@ -146,7 +146,7 @@ public final class Capture {
                             handed,
                             checkpoints,
                             backfills,
-                            memory.notes())) {
+                            memory)) {
                 failure = null;
                 follow(session, watch);
             }

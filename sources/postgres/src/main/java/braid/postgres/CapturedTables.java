@@ -1,5 +1,7 @@
 package braid.postgres;
 
+import java.util.function.LongPredicate;
+import static java.util.Objects.requireNonNull;
 import braid.postgres.ChangeJson.Place;
 import braid.postgres.Checkpoint.Suspension;
 import braid.postgres.TableSurvey.Finding;
@@ -24,6 +26,7 @@ final class CapturedTables {
     private final ChangeJson json;
     private final Copier copier;
     private final NewPartitions newPartitions;
+    private final FirstChanges firstChanges;
     private final DoubtTracker doubts;
     private final Map<Long, Table> byOid = new HashMap<>();
     private final Set<Long> suspendedOids = new HashSet<>();
@@ -37,11 +40,12 @@ final class CapturedTables {
     private boolean surveyWanted = true;
     private boolean everSurveyed;
 
-    CapturedTables(Checkpoint start, Output output, ChangeJson json, Copier copier, NewPartitions newPartitions) {
+    CapturedTables(Checkpoint start, Output output, ChangeJson json, Copier copier, NewPartitions newPartitions, FirstChanges firstChanges) {
         this.output = output;
         this.json = json;
         this.copier = copier;
         this.newPartitions = newPartitions;
+        this.firstChanges = firstChanges;
         doubts = new DoubtTracker(start.doubts());
         owed = start.owed();
         everSurveyed = start.heardThroughMicros() != 0
@@ -66,23 +70,44 @@ final class CapturedTables {
         return owed;
     }
 
-    /** Defines the tables that are owed, and begins to capture them. A checkpoint that has them must be saved. */
-    void defineOwed() throws SQLException, InterruptedException {
-        Checkpoint.Owed due = owed;
-        if (due == null) {
-            return;
-        }
+    /**
+     * Defines the tables that are owed, and begins to capture them. A checkpoint that has them must be saved, and no round may run.
+     *
+     * @param isResumed whether an earlier session saved that
+     */
+    void defineOwed(boolean isResumed) throws SQLException, InterruptedException {
+        Checkpoint.Owed due = requireNonNull(owed);
         owed = null;
         output.goOnAt(due);
         Map<String, Table> more = new HashMap<>(tables);
         Map<String, Suspension> rest = new HashMap<>(suspended);
+        List<Table> unheard = new ArrayList<>();
         for (Table table : due.tables()) {
-            output.hand(json.define(output.nextPlace(), table));
+            if (due.unheard().contains(table.oid())) {
+                unheard.add(table);
+            } else {
+                output.hand(json.define(output.nextPlace(), table));
+            }
+        }
+        if (!unheard.isEmpty()) {
+            firstChanges.send(unheard, due.commitLsn(), isResumed);
+        }
+        for (Table table : due.tables()) {
             copier.startCopy(table.id());
             more.put(table.id(), table);
             rest.remove(table.id());
         }
         replace(more, rest);
+    }
+
+    /** Returns a test that any thread may use. The tables of a first survey are not new, since they may be older than the slot. */
+    LongPredicate newOids() {
+        if (!everSurveyed || !output.numbering().byRecord()) {
+            return oid -> false;
+        }
+        Set<Long> known = new HashSet<>(byOid.keySet());
+        known.addAll(suspendedOids);
+        return oid -> !known.contains(oid);
     }
 
     void wantSurvey() {
@@ -98,7 +123,7 @@ final class CapturedTables {
     /** Returns the table of a row, if it is captured. If the row lacks that table's key, suspends the table there. */
     Optional<Table> admit(PgOutput.RowChange change, Place place) throws SQLException, InterruptedException {
         Optional<Table> table = admit(change.relation(), place);
-        if (table.isPresent() && !change.hasValuesOf(table.get().key())) {
+        if (table.isPresent() && !change.images().hasValuesOf(table.get().key())) {
             return refuse(table.get(), place);
         }
         // A truncation does not count, since it removes only the partition's own rows.
@@ -172,7 +197,7 @@ final class CapturedTables {
      * Takes a survey's findings on, at its marker. The tables that were not captured so far are only {@linkplain #owed owed} then.
      * Returns whether any definition or suspension changes.
      */
-    boolean apply(TableSurvey.Result survey, long markerXid) throws SQLException, InterruptedException {
+    boolean apply(TableSurvey.Result survey, NewTables newTables, long markerXid) throws SQLException, InterruptedException {
         List<Table> known = Stream.concat(
                         tables.values().stream(), suspended.values().stream().map(Suspension::table))
                 .toList();
@@ -190,6 +215,7 @@ final class CapturedTables {
         }
         List<Table> heardFromNow = new ArrayList<>();
         List<Table> beginning = new ArrayList<>();
+        Set<Long> unheard = new HashSet<>();
         for (Finding found : review.findings()) {
             Table table = found.table();
             if (nowSuspended.containsKey(table.id())) {
@@ -197,14 +223,18 @@ final class CapturedTables {
             }
             if (found.problems().isEmpty()) {
                 boolean newlyHeard = review.isNewlyPublished(table);
-                if (newlyHeard) {
-                    heardFromNow.add(table);
-                }
                 Optional<String> doubt = review.doubtAbout(table);
-                if (doubt.isPresent()) {
-                    suspend(table, table.id() + " " + doubt.get());
-                }
                 Table earlier = tables.get(table.id());
+                if (earlier == null && doubt.isPresent() && newTables.oids().contains(table.oid())) {
+                    unheard.add(table.oid());
+                } else {
+                    if (newlyHeard) {
+                        heardFromNow.add(table);
+                    }
+                    if (doubt.isPresent()) {
+                        suspend(table, table.id() + " " + doubt.get());
+                    }
+                }
                 if (earlier == null) {
                     beginning.add(table);
                 } else {
@@ -234,7 +264,7 @@ final class CapturedTables {
             nowCaptured.remove(table.id());
             Optional.ofNullable(suspended.get(table.id())).ifPresent(still -> nowSuspended.put(table.id(), still));
         }
-        owed = beginning.isEmpty() ? null : output.owe(beginning);
+        owed = beginning.isEmpty() ? null : output.owe(beginning, unheard);
         replace(nowCaptured, nowSuspended);
         return true;
     }

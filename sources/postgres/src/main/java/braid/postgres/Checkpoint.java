@@ -155,8 +155,9 @@ public record Checkpoint(
      * definition, and a successor could not tell whether the sink has one.
      *
      * @param index that of the first definition in the marker's transaction
+     * @param unheard the OIDs of those whose {@link FirstChanges} are owed too
      */
-    public record Owed(List<Table> tables, long commitLsn, long commitMicros, int xid, long index) {}
+    public record Owed(List<Table> tables, long commitLsn, long commitMicros, int xid, long index, Set<Long> unheard) {}
 
     public record Suspension(Table table, String reason) {}
 

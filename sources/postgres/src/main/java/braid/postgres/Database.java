@@ -182,6 +182,10 @@ final class Database implements AutoCloseable {
         return rows(sql, reader, parameters).get(0);
     }
 
+    long currentLsn() throws SQLException {
+        return row("SELECT pg_current_wal_lsn() - '0/0'", row -> row.getLong(1));
+    }
+
     Snapshot snapshot() throws SQLException {
         return row("SELECT pg_current_snapshot()", row -> Snapshot.parse(row.getString(1)));
     }

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import braid.postgres.Checkpoint.Numbering;
@@ -49,15 +50,20 @@ final class Output {
     }
 
     /** Sets the next places aside for the definitions of some tables. Must be called at a marker. */
-    Checkpoint.Owed owe(List<Table> tables) {
+    Checkpoint.Owed owe(List<Table> tables, Set<Long> unheard) {
         PgOutput.Begin marker = requireNonNull(transaction);
-        return new Checkpoint.Owed(List.copyOf(tables), marker.commitLsn(), marker.commitMicros(), marker.xid(), index);
+        return new Checkpoint.Owed(List.copyOf(tables), marker.commitLsn(), marker.commitMicros(), marker.xid(), index, Set.copyOf(unheard));
     }
 
     /** Makes the next places those that this session or an earlier one has set aside. */
     void goOnAt(Checkpoint.Owed owed) {
         begin(new PgOutput.Begin(owed.commitLsn(), owed.commitMicros(), owed.xid()));
         index = owed.index();
+    }
+
+    /** Leaves the places below an index unused. */
+    void skipTo(long higher) {
+        index = higher;
     }
 
     /** Makes the next places those of a record's rows. */

@@ -36,21 +36,8 @@ final class PgOutput {
     record Relation(long oid, String schema, String name, Layout layout, Set<String> identity, boolean fullIdentity)
             implements Message {}
 
-    /**
-     * An update has an old row only if its identity is full, has changed or is large.
-     *
-     * @param lsn where its record is in the log. The rows of a COPY share records.
-     */
-    record RowChange(
-            long lsn,
-            Relation relation,
-            CapturedChange.Op op,
-            @Nullable Row before,
-            @Nullable Row after) implements Message {
-        boolean hasValuesOf(List<String> key) {
-            return (before == null || before.hasValuesOf(key)) && (after == null || after.hasValuesOf(key));
-        }
-    }
+    /** The LSN is where its record is in the log. The rows of a COPY share records. */
+    record RowChange(long lsn, Relation relation, RowImages images) implements Message {}
 
     record Truncate(long lsn, List<Relation> relations) implements Message {}
 
@@ -129,7 +116,7 @@ final class PgOutput {
                 before = row;
             }
         }
-        return new RowChange(lsn, relation, op, before, after);
+        return new RowChange(lsn, relation, new RowImages(op, before, after));
     }
 
     /** An old key is sent as a whole row, with nulls that are not the row's values. */

@@ -98,7 +98,16 @@ final class Publisher {
         }
         alter("DROP", others);
         alter("ADD", missing);
-        return withUnpublishedSuspended(others.isEmpty() && missing.isEmpty() ? survey : tables.all());
+        return withUnpublishedSuspended(
+                others.isEmpty() && missing.isEmpty() ? survey : withoutTablesMadeMeanwhile(tables.all(), wanted));
+    }
+
+    /** The next survey publishes those, so they need no suspension. A partition's rows may have come already, through its root. */
+    private static TableSurvey.Result withoutTablesMadeMeanwhile(TableSurvey.Result survey, Set<Long> earlier) {
+        return survey.with(survey.findings().stream()
+                .filter(found ->
+                        earlier.contains(found.table().oid()) || found.top().isPresent() || !awaitsPublication(found))
+                .toList());
     }
 
     private TableSurvey.Result withUnpublishedSuspended(TableSurvey.Result survey) {

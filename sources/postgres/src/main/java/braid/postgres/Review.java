@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /** Holds one survey against the tables that were known and the {@link Doubts}, and tells which can no longer be trusted. */
 final class Review {
-    private static final String UNHEARD = "is new, and its first changes may have been left out.";
+    static final String UNHEARD = "is new, and its first changes may have been left out.";
 
     private final TableSurvey.Result survey;
     private final Map<String, Table> captured;

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.function.LongPredicate;
 import java.sql.SQLException;
 import java.util.Optional;
 
@@ -8,8 +9,9 @@ import java.util.Optional;
  * through the slot. A round that asks for nothing is a heartbeat, which lets the slot move while the tables are quiet.
  *
  * @param marker text that no other round uses
+ * @param isNew tells by its OID whether a table may have been made since the last survey
  */
-record Round(String marker, boolean survey, Optional<Chunk.Request> request, int clusterVersion) {
+record Round(String marker, boolean survey, LongPredicate isNew, Optional<Chunk.Request> request, int clusterVersion) {
     /**
      * What a round has found.
      *
@@ -19,6 +21,7 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request, int
      */
     record Result(
             Optional<TableSurvey.Result> survey,
+            NewTables newTables,
             Optional<Chunk.Request> request,
             Optional<Chunk> chunk,
             boolean outdated,
@@ -27,13 +30,18 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request, int
             long markerXid) {}
 
     Round withoutRequest() {
-        return new Round(marker, survey, Optional.empty(), clusterVersion);
+        return new Round(marker, survey, isNew, Optional.empty(), clusterVersion);
     }
 
-    Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException {
+    Result run(Database database, SourceConfig source, FetchSizes sizes) throws SQLException, InterruptedException {
         TableSurvey tables = new TableSurvey(database, source);
-        Optional<TableSurvey.Result> findings =
-                survey ? Optional.of(new Publisher(database, source).publishAll(clusterVersion)) : Optional.empty();
+        Optional<TableSurvey.Result> findings = Optional.empty();
+        NewTables newTables = NewTables.NONE;
+        if (survey) {
+            long lsn = database.currentLsn();
+            findings = Optional.of(new Publisher(database, source).publishAll(clusterVersion));
+            newTables = NewTables.await(lsn, findings.get(), isNew, database);
+        }
         database.connection().setAutoCommit(false);
         // The lock lasts until the marker is committed, so no TRUNCATE or migration comes between it and the chunk.
         boolean current = request.isPresent()
@@ -57,7 +65,7 @@ record Round(String marker, boolean survey, Optional<Chunk.Request> request, int
         long xid = database.row(emit, row -> row.getLong(1), source.slot(), marker);
         database.connection().commit();
         database.connection().setAutoCommit(true);
-        return new Result(findings, request, chunk, request.isPresent() && !current, failure, snapshot, xid);
+        return new Result(findings, newTables, request, chunk, request.isPresent() && !current, failure, snapshot, xid);
     }
 
     private static boolean lock(Database database, Table table) throws SQLException {

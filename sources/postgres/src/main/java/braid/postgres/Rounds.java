@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
@@ -80,10 +81,14 @@ final class Rounds implements AutoCloseable {
         sending.release();
     }
 
-    void throwIfFailed() throws SQLException, InterruptedException {
-        if (result != null && result.isDone()) {
-            outcome(result);
-        }
+    /** Returns the result of a round that only awaits its marker, and throws if it has failed. */
+    Optional<Round.Result> peek() throws SQLException, InterruptedException {
+        return result != null && result.isDone() ? Optional.of(outcome(result)) : Optional.empty();
+    }
+
+    /** Others may use the connection while no round runs. */
+    Database database() {
+        return database;
     }
 
     static <T> T outcome(Future<T> future) throws SQLException, InterruptedException {

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.function.LongPredicate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,7 @@ final class Session implements AutoCloseable {
     private final Copier copier;
     private final CapturedTables tables;
     private final LiveChanges live;
+    private final SlotHold hold;
 
     private long heardThroughMicros;
     private boolean atMarker;
@@ -53,7 +55,7 @@ final class Session implements AutoCloseable {
             Handed handed,
             Checkpoints checkpoints,
             Backfills backfills,
-            Budget notes) {
+            SourceMemory memory) {
         this.stream = stream;
         this.rounds = rounds;
         this.sink = sink;
@@ -64,15 +66,19 @@ final class Session implements AutoCloseable {
         continuity = new Continuity(start, handed.highest());
         output = new Output(sink, handed, start);
         heardThroughMicros = start.heardThroughMicros();
-        copier = new Copier(start, output, json, visibility, notes);
+        copier = new Copier(start, output, json, visibility, memory.notes());
+        RowOutput rows = new RowOutput(output, json, copier);
         tables = new CapturedTables(
-                start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity));
-        live = new LiveChanges(output, json, tables, copier);
+                start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity), new FirstChanges(rounds.database(), source, rows, memory.messages()));
+        live = new LiveChanges(output, rows, tables);
+        hold = new SlotHold(stream, checkpoints);
     }
 
     /** Handles a message, or waits about a millisecond for one. */
     void step() throws SQLException, InterruptedException {
-        tables.defineOwed(); // Only a session's first step can find any.
+        if (tables.owed() != null) { // Only a session's first step can find any.
+            resumeOwed(tables.owed());
+        }
         Optional<PgOutput.Message> message = stream.poll();
         if (message.isPresent()) {
             handle(message.get());
@@ -82,10 +88,8 @@ final class Session implements AutoCloseable {
             swept = System.nanoTime();
         }
         checkpoints.collect();
-        if (checkpoints.saved().lsn() > start.lsn()) {
-            stream.confirm(checkpoints.saved().lsn());
-        }
-        rounds.throwIfFailed();
+        rounds.peek().filter(round -> round.newTables().oids().isEmpty()).ifPresent(hold::onEnded);
+        hold.confirmSaved();
         if (rounds.isIdle() && System.nanoTime() - roundEnded >= pauseNanos()) {
             startRound();
         }
@@ -96,12 +100,25 @@ final class Session implements AutoCloseable {
         copier.close();
     }
 
+    /** No later change may be saved before the notice of a gap, or it would hide first changes that a successor does get. */
+    private void resumeOwed(Checkpoint.Owed owed) throws SQLException, InterruptedException {
+        tables.defineOwed(true);
+        if (!owed.unheard().isEmpty()) {
+            checkpoint(new PgOutput.Commit(start.lsn(), start.commitMicros()));
+            checkpoints.awaitAll();
+        }
+    }
+
     private void startRound() {
         long now = System.nanoTime();
         boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
-        surveyed = survey ? now : surveyed;
+        if (survey) {
+            surveyed = now;
+            hold.onSurveyBegun();
+        }
+        LongPredicate isNew = survey ? tables.newOids() : oid -> false;
         Optional<Chunk.Request> request = copier.openWindow(tables.captured());
-        rounds.start(new Round(UUID.randomUUID().toString(), survey, request, sink.clusterVersion()));
+        rounds.start(new Round(UUID.randomUUID().toString(), survey, isNew, request, sink.clusterVersion()));
     }
 
     private long pauseNanos() {
@@ -159,14 +176,14 @@ final class Session implements AutoCloseable {
         copier.sweep(tables.captured());
         boolean redefined = false;
         if (result.survey().isPresent()) {
-            redefined = tables.apply(result.survey().get(), result.markerXid());
+            redefined = tables.apply(result.survey().get(), result.newTables(), result.markerXid());
         } else if (result.outdated()) {
             tables.wantSurvey();
         }
         if (tables.owed() != null) {
             checkpoint(commit);
             checkpoints.awaitAll();
-            tables.defineOwed();
+            tables.defineOwed(false);
         }
         List<Backfills.Request> requests = backfills.due(tables.captured());
         requests.forEach(request -> copier.startCopy(request.table()));
@@ -182,6 +199,7 @@ final class Session implements AutoCloseable {
             checkpoints.awaitAll();
             requests.forEach(request -> request.accepted().complete(null));
         }
+        hold.onEnded(result);
         roundEnded = System.nanoTime();
     }
 

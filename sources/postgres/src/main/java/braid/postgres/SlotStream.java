@@ -64,7 +64,7 @@ final class SlotStream implements AutoCloseable {
             throw historyLost("The slot " + source.slot() + " is ahead of what was saved: it was made anew or read by"
                     + " another program, or the saved changes were put back to a backup.");
         }
-        if (queries.row("SELECT pg_current_wal_lsn() - '0/0'", row -> row.getLong(1)) < start.lsn()) {
+        if (queries.currentLsn() < start.lsn()) {
             throw restored();
         }
         reachedStart = confirmed == start.lsn();

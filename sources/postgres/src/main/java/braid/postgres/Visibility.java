@@ -1,5 +1,9 @@
 package braid.postgres;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
@@ -18,6 +22,14 @@ final class Visibility {
     /** Stands for one that is not known yet, and that no snapshot passes. */
     private static final long NO_BARRIER = Long.MAX_VALUE;
 
+    /** A transaction keeps the lock of each table that it wrote until other sessions see its commit. */
+    private static final String WRITERS = """
+            WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+            SELECT held.relation, own.transactionid::text::int8 FROM locks held JOIN locks own USING (virtualtransaction)
+            WHERE held.relation = ANY (?::oid[]) AND held.mode = 'RowExclusiveLock'
+                AND held.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                AND own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock'""";
+
     /** The transactions sent that no snapshot has been found to see. */
     private final Set<Integer> unseen = new HashSet<>();
 
@@ -31,14 +43,6 @@ final class Visibility {
 
     /** What a snapshot has to see. */
     record Demand(long barrier, Set<Integer> transactions) {
-        /** A transaction keeps the lock of each table that it wrote until other sessions see its commit. */
-        private static final String WRITERS = """
-                WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
-                SELECT own.transactionid::text::int8 FROM locks held JOIN locks own USING (virtualtransaction)
-                WHERE held.relation = ? AND held.mode = 'RowExclusiveLock'
-                    AND held.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-                    AND own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock'""";
-
         boolean isMetBy(Snapshot snapshot) {
             return snapshot.xmin() > barrier && seesTransactions(snapshot);
         }
@@ -50,13 +54,22 @@ final class Visibility {
             }
             return barrier != NO_BARRIER
                     && seesTransactions(snapshot)
-                    && database.rows(WRITERS, row -> (int) row.getLong(1), table.oid()).stream()
+                    && writersOf(List.of(table.oid()), database).getOrDefault(table.oid(), List.of()).stream()
                             .allMatch(xid -> xid - (int) barrier > 0);
         }
 
         private boolean seesTransactions(Snapshot snapshot) {
             return transactions.stream().allMatch(snapshot::sees);
         }
+    }
+
+    /** Returns the open transactions that may have written to some tables, by the table's OID. */
+    static Map<Long, List<Integer>> writersOf(List<Long> oids, Database database) throws SQLException {
+        Map<Long, List<Integer>> writers = new HashMap<>();
+        database.rows(WRITERS, row -> Map.entry(row.getLong(1), (int) row.getLong(2)), Database.arrayOf(oids))
+                .forEach(lock -> writers.computeIfAbsent(lock.getKey(), oid -> new ArrayList<>())
+                        .add(lock.getValue()));
+        return writers;
     }
 
     void onSent(int xid) {

@@ -45,7 +45,7 @@ final class LostDefineTest extends SourceFixture {
         holdFromDefinition();
         sql("create table orders (id int primary key)");
 
-        assertAfterCrash(saved, SUSPEND, DEFINE, CREATE);
+        assertAfterCrash(saved, DEFINE, DEFINE, CREATE);
     }
 
     private void holdFromDefinition() {
