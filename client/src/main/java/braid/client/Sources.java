@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.protocol.SourceProtocol.ReplaceSettings;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.AddSource;
@@ -31,6 +32,11 @@ public final class Sources {
     /** Fails with {@code CONFLICT}, and names each remedy, if the database is not ready. */
     public CompletableFuture<SourceStatus> add(SourceSpec spec) {
         return admin.once(ticket -> new AddSource(ticket, spec)).thenCompose(done -> settled(spec.name()));
+    }
+
+    /** Gives the source of that name all these settings, and loses no change. It checks as {@link #add} does, and keeps {@code into}. */
+    public CompletableFuture<SourceStatus> replace(SourceSpec spec) {
+        return admin.once(ticket -> new ReplaceSettings(ticket, spec)).thenCompose(done -> settled(spec.name()));
     }
 
     /** Leaves out the tables that are live. */

@@ -13,6 +13,9 @@ public interface Connector {
     /** Fails with a {@code BraidException} that says what has to change before this can be added as a source. */
     CompletableFuture<Void> checkNew(SourceSpec spec);
 
+    /** The same for a source that has its slot already. */
+    CompletableFuture<Void> checkSettings(SourceSpec spec);
+
     /** Fails unless this node can log in to the database. */
     CompletableFuture<Void> reach(SourceSpec spec);
 

@@ -108,6 +108,10 @@ public record Source(
         return new Source(spec, identity, begun, wished, holder, drawn, "");
     }
 
+    Source revised(SourceSpec settings, int holder, long drawn) {
+        return new Source(settings, identity, beginning, wish, holder, drawn, "");
+    }
+
     Source claimedWith(String hash) {
         return new Source(spec, identity, beginning, wish, node, revision, hash);
     }

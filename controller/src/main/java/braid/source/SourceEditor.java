@@ -1,5 +1,8 @@
 package braid.source;
 
+import braid.link.Request;
+import braid.protocol.SourceProtocol.ReplaceSettings;
+import braid.source.SourceNodeProtocol.CheckSettings;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.AdoptedVersion;
@@ -32,7 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** On the catalog's leader: adds, pauses, resumes, repairs and drops sources. */
+/** On the catalog's leader: adds, changes, pauses, resumes, repairs and drops sources. */
 public final class SourceEditor {
     static final int MOST_SOURCES = 64;
 
@@ -61,6 +64,7 @@ public final class SourceEditor {
 
     public void start() {
         editor.serve(AddSource.class, this::add);
+        editor.serve(ReplaceSettings.class, this::replace);
         editor.serve(SteerSource.class, this::steer);
         editor.serve(DropSource.class, this::drop);
         editor.serve(ClaimSource.class, claim -> editor.edit(draft -> claim(draft, claim)));
@@ -81,7 +85,7 @@ public final class SourceEditor {
         SourceSpec spec = add.spec();
         spec.validate();
         CompletableFuture<Integer> checked = catalog.get(Source.KIND, spec.name()) == null
-                ? findNodeFor(spec).thenCompose(node -> requireFreeName(spec).thenApply(free -> node))
+                ? findNodeBy(new CheckNewSource(spec)).thenCompose(node -> requireFreeName(spec).thenApply(free -> node))
                 : Futures.refused(ErrorCode.BUSY, "The name '" + spec.name() + "' is just being given up.");
         return checked.handle((node, refusal) -> spec)
                 .thenCompose(
@@ -92,7 +96,7 @@ public final class SourceEditor {
         String name = add.spec().name();
         Source existing = catalog.get(Source.KIND, name);
         if (existing != null && existing.identity() != add.ticket()) {
-            throw new BraidException(ErrorCode.ALREADY_EXISTS, "There is already a source named '" + name + "'.");
+            throw new BraidException(ErrorCode.ALREADY_EXISTS, "There is already a source named '" + name + "'. To give it these settings, add --replace.");
         } else if (existing != null) {
             return;
         } else if (Source.allIn(catalog).size() >= MOST_SOURCES) {
@@ -103,6 +107,38 @@ public final class SourceEditor {
                 Source.KIND,
                 name,
                 new Source(add.spec(), add.ticket(), beginning, Wish.RUN, checkedNode.join(), draw(), ""));
+    }
+
+    private CompletableFuture<Done> replace(ReplaceSettings replace) {
+        SourceSpec spec = replace.spec();
+        spec.validate();
+        return catalog.refresh()
+                .thenRun(() -> replaceable(spec))
+                .thenCompose(found -> findNodeBy(new CheckSettings(spec)))
+                .thenCompose(node -> editor.order(subject(spec.name()), replace.ticket(), draft -> {
+                    Source source = replaceable(spec);
+                    if (!source.spec().equals(spec)) {
+                        draft.put(Source.KIND, spec.name(), source.revised(spec, node, draw()));
+                    }
+                }));
+    }
+
+    private Source replaceable(SourceSpec spec) {
+        Source source = Source.named(spec.name(), catalog);
+        requireNoDrop(source);
+        if (!source.spec().into().equals(spec.into())) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Source '%s' writes into '%s', and that cannot change. Say --into %2$s, or add a second source."
+                            .formatted(spec.name(), source.spec().into()));
+        }
+        return source;
+    }
+
+    private static void requireNoDrop(Source source) {
+        if (source.wish() == Wish.DROP) {
+            throw new BraidException(ErrorCode.CONFLICT, "Source '" + source.name() + "' is being dropped.");
+        }
     }
 
     private CompletableFuture<Void> requireFreeName(SourceSpec spec) {
@@ -117,14 +153,14 @@ public final class SourceEditor {
         });
     }
 
-    private CompletableFuture<Integer> findNodeFor(SourceSpec spec) {
+    private CompletableFuture<Integer> findNodeBy(Request<Done> check) {
         List<Integer> nodes = placer.candidates().limit(NODES_CHECKED).toList();
         if (nodes.isEmpty()) {
             return Futures.refused(ErrorCode.UNAVAILABLE, "No node can take a source now. See 'braid cluster status'.");
         }
         List<CompletableFuture<Integer>> checks = nodes.stream()
                 .map(node ->
-                        context.peers().call(node, new CheckNewSource(spec)).thenApply(done -> node))
+                        context.peers().call(node, check).thenApply(done -> node))
                 .toList();
         return Futures.all(checks).handle((all, refusal) -> checks).thenCompose(SourceEditor::firstOfEnough);
     }
@@ -184,9 +220,7 @@ public final class SourceEditor {
 
     private void steer(Draft draft, SteerSource steer) {
         Source source = Source.named(steer.name(), catalog);
-        if (source.wish() == Wish.DROP) {
-            throw new BraidException(ErrorCode.CONFLICT, "Source '" + source.name() + "' is being dropped.");
-        }
+        requireNoDrop(source);
         boolean begins =
                 steer.steering() == Steering.REPAIR && source.beginning().ticket() != steer.ticket();
         revise(

@@ -13,11 +13,16 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes tell one another about sources. Tags 1590 to 1609, 2110 to 2119, and 2302 to 2304. */
+/** What nodes tell one another about sources. Tags 1590 to 1609, 2110 to 2119, 2302 to 2304, and 2791. */
 public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#checkNew}. */
     @Tag(1590)
     record CheckNewSource(SourceSpec spec) implements Request<Done> {}
+
+    /** See {@link Connector#checkSettings}. */
+    @Since(9)
+    @Tag(2791)
+    record CheckSettings(SourceSpec spec) implements Request<Done> {}
 
     /** See {@link Connector#reach}. */
     @Tag(1591)

@@ -1,5 +1,6 @@
 package braid.source;
 
+import braid.source.SourceNodeProtocol.CheckSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -53,6 +54,7 @@ public final class SourceRuns {
                 .serve(CheckNewSource.class, (link, check) -> onLoop(connector().checkNew(check.spec())));
         context.dispatcher()
                 .serve(ReachDatabase.class, (link, reach) -> onLoop(connector().reach(reach.spec())));
+        context.dispatcher().serve(CheckSettings.class, (link, check) -> onLoop(connector().checkSettings(check.spec())));
         context.dispatcher().serve(RequireUnreadSlot.class, (link, check) -> answer(check));
         context.dispatcher().serve(AskRun.class, (link, ask) -> completedFuture(progressOf(ask)));
         context.dispatcher().serve(BackfillRun.class, (link, backfill) -> backfill(backfill));

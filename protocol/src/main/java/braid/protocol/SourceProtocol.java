@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.wire.Since;
 import static braid.protocol.Arguments.require;
 
 import braid.link.LinkProtocol.Done;
@@ -10,7 +11,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** Managing the sources, which capture databases into tables. Tags 1570 to 1589. Every request is safe to repeat. */
+/** Managing the sources, which capture databases into tables. Tags 1570 to 1589, and 2790. Every request is safe to repeat. */
 public final class SourceProtocol implements Vocabulary.Protocol {
     /**
      * What a source captures, and where it writes. It holds no secret.
@@ -148,6 +149,11 @@ public final class SourceProtocol implements Vocabulary.Protocol {
     /** Checks the database, and refuses with all that has to change there. */
     @Tag(1572)
     public record AddSource(long ticket, SourceSpec spec) implements Request<Done> {}
+
+    /** Gives a source other settings, after the same check. It keeps its slot. */
+    @Since(9)
+    @Tag(2790)
+    public record ReplaceSettings(long ticket, SourceSpec spec) implements Request<Done> {}
 
     @Tag(1573)
     public record ListSources() implements Request<SourceList> {}

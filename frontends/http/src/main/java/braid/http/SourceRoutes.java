@@ -46,7 +46,7 @@ final class SourceRoutes {
                 "tables",
                 "exclude",
                 "into",
-                "partitions");
+                "partitions", "replace");
         SourceView.Asked asked = new SourceView.Asked(
                 body.text("name"),
                 body.text("postgres"),
@@ -56,7 +56,8 @@ final class SourceRoutes {
                 body.texts("exclude"),
                 body.optionalText("into").orElse(null),
                 body.optionalNumber("partitions").orElse(null));
-        exchange.reply(CREATED, sources(exchange).add(asked.toSpec()).thenApply(SourceView::of));
+        Sources sources = sources(exchange);
+        exchange.reply(CREATED, (body.flag("replace") ? sources.replace(asked.toSpec()) : sources.add(asked.toSpec())).thenApply(SourceView::of));
     }
 
     private static void show(Exchange exchange) {

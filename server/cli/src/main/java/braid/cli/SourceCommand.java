@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.protocol.SourceProtocol.SourceSpec;
 import braid.client.BraidClient;
 import braid.client.Sources;
 import braid.json.SourceView;
@@ -102,12 +103,15 @@ final class SourceCommand {
         @Nullable
         Integer partitions;
 
+        @Option(names = "--replace", description = "Give an existing source these settings. It loses no change.")
+        boolean replace;
+
         @Override
         CompletableFuture<SourceStatus> act(Sources sources) {
             String file =
                     passwordFile == null ? null : passwordFile.toAbsolutePath().toString();
-            return sources.add(
-                    new SourceView.Asked(name, url, file, passwordEnv, tables, exclude, into, partitions).toSpec());
+            SourceSpec spec = new SourceView.Asked(name, url, file, passwordEnv, tables, exclude, into, partitions).toSpec();
+            return replace ? sources.replace(spec) : sources.add(spec);
         }
     }
 
@@ -209,7 +213,7 @@ final class SourceCommand {
             SourceStatus shown = client.await(sources.show(name));
             SourceView source = SourceView.of(shown);
             String text = SourceText.table(List.of(source))
-                    + "A drop would end this source. Its tables would stay, and get no more changes. If you add it again, it copies them, and does not send the single changes in between. Add --force to do it.";
+                    + "A drop would end this source. Its tables would stay, and get no more changes. If you add it again, it copies them, and does not send the single changes in between. To change its settings, use 'source add --replace' instead. Add --force to do it.";
             if (force) {
                 client.await(sources.drop(shown, leaveSlot));
                 text = "Dropped source " + name + ". Its tables stay."

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +136,32 @@ final class SourceOwnershipTest extends SourceFixture {
 
         awaitEqual("orders");
         assertThat(changes("shop.public.orders")).extracting(Change::keyText).containsOnly("{\"id\":1}");
+    }
+
+    @Test
+    void otherSettingsLoseNoChangeAndLeaveTheRowsOfAnExcludedTable() throws Exception {
+        start(ClusterPlan.of(1));
+        sql(ORDERS + ";" + ORDERS.replace("orders", "users") + ";" + ORDERS.replace("orders", "stock"));
+        add("--exclude", "public.stock").succeeded();
+        awaitEqual("orders");
+        shell.run("source", "pause", "shop").succeeded();
+        sql("insert into orders values (2); delete from orders where id = 2");
+        add("--exclude", "public.users").failedWith(ErrorCode.ALREADY_EXISTS, "--replace");
+        add("--replace", "--into", "other").failedWith(ErrorCode.CONFLICT, "cannot change");
+        add("--replace", "--exclude", "public.usres").failedWith(ErrorCode.CONFLICT, "No table matches");
+
+        passwordFile = Files.move(passwordFile, folder.resolve("moved"));
+        add("--replace", "--exclude", "public.users").succeeded();
+        shell.run("source", "resume", "shop").succeeded();
+
+        awaitEqual("stock");
+        sql("delete from users");
+        catchUp("shop");
+        assertThat(changes("shop.public.orders")).extracting(Change::isDelete).containsExactly(false, false, true);
+        assertThat(changes("shop.public.users")).hasSize(1);
+        assertThat(status().progress().tables()).hasSize(2);
+        add("--replace").succeeded();
+        awaitEqual("users");
     }
 
     private List<String> readers() throws Exception {

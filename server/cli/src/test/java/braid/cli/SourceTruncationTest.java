@@ -1,5 +1,13 @@
 package braid.cli;
 
+import braid.protocol.SourceProtocol.TableState;
+import java.util.LongSummaryStatistics;
+import java.util.HashSet;
+import java.util.Set;
+import java.sql.Statement;
+import java.sql.Connection;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -15,10 +23,11 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The deletes of a TRUNCATE let other tables' changes pass, and none of their own table's. */
+/** The deletes of many rows let live changes and checkpoints pass, but no change of a table that was truncated. */
 final class SourceTruncationTest extends SourceFixture {
     private static final String ORDERS = "shop.public.orders";
     private static final String STOCK = "shop.public.stock";
+    private static final String EVENTS = "shop.public.events";
     private static final int ROWS = 100_000;
 
     /** Enough to reach every shard. */
@@ -74,6 +83,72 @@ final class SourceTruncationTest extends SourceFixture {
 
         assertEachRowIsDeletedOnce(0);
         assertThat(changes(STOCK).size()).isEqualTo(2 * OTHERS + ROWS);
+    }
+
+    @Test
+    void aCheckpointPassesThemAndASuccessorDeletesTheRest() throws Exception {
+        sql("truncate orders; alter table stock add note text");
+        await("a checkpoint amid the deletes", () -> status().progress().count(TableState.COPYING) == 1);
+        braid.await(braid.admin().sources().steer("shop", Steering.PAUSE));
+        awaitState(SourceState.PAUSED);
+        sql("insert into stock values (1)");
+        shell.run("source", "resume", "shop").succeeded();
+        catchUp("shop");
+
+        assertEachRowIsDeletedOnce(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"truncate events_1, events_2", "drop table events_1, events_2"})
+    void theRowsOfSomePartitionsHoldUpNoOtherPartition(String removal) throws Exception {
+        sql("""
+                create table events (id int primary key) partition by range (id);
+                create table events_0 partition of events for values from (minvalue) to (1);
+                create table events_1 partition of events for values from (1) to (10);
+                create table events_2 partition of events for values from (10) to (maxvalue)""");
+        awaitEqual("events");
+        sql("insert into events select generate_series(1, " + ROWS + ")");
+        await("the rows", () -> read(EVENTS, Start.snapshot()).size() == ROWS);
+
+        sql(removal);
+        try (Connection connection = postgres.connect();
+                Statement statement = connection.createStatement();
+                Reader reader = braid.reader(ReadOptions.feed(EVENTS).from(Start.earliest()))) {
+            Set<String> deleted = new HashSet<>();
+            for (int id = 0; deleted.size() < ROWS; id--) {
+                statement.execute("insert into events values (" + id + "); select pg_sleep(0.01)");
+                for (Batch batch; (batch = reader.poll()) != null; ) {
+                    batch.changes().stream().filter(Change::isDelete).forEach(row -> deleted.add(row.keyText()));
+                }
+            }
+        }
+
+        awaitEqual("events");
+        List<Change> changes = changes(EVENTS);
+        LongSummaryStatistics deletes = changes.stream()
+                .filter(change -> change.isDelete() && change.keyText().length() > "{\"id\":9}".length())
+                .mapToLong(Change::stamp)
+                .summaryStatistics();
+        long third = (deletes.getMax() - deletes.getMin()) / 3;
+        assertThat(changes.stream().filter(Change::isDelete)).hasSize(ROWS);
+        assertThat(changes.stream().filter(change -> !change.isDelete()).map(Change::stamp))
+                .anyMatch(stamp -> stamp > deletes.getMin() + third && stamp < deletes.getMax() - third);
+    }
+
+    @Test
+    void aRowThatIsWrittenAmidTheDeletesOfACopyStays() throws Exception {
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        sql("delete from orders");
+        add().succeeded();
+        try (Reader reader = braid.reader(ReadOptions.feed(ORDERS).from(Start.earliest()))) {
+            for (Batch batch = null; batch == null || batch.changes().stream().noneMatch(Change::isDelete); ) {
+                batch = reader.poll(Duration.ofSeconds(1));
+            }
+        }
+
+        sql("insert into orders select generate_series(1, " + ROWS + ", 100)");
+
+        awaitEqual("orders");
     }
 
     private void assertEachRowIsDeletedOnce(int left) {

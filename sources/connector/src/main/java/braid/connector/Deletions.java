@@ -1,42 +1,66 @@
 package braid.connector;
 
-import static java.util.Objects.requireNonNull;
-
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Header;
-import braid.postgres.CapturedChange;
 import braid.postgres.Position;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a delete for each row of a sweep, since a reader of one stream could not order news of a whole table against its rows. Other
- * tables' changes go on between them. A sweep ends before its own table's next change, and before a checkpoint that has passed it.
+ * Writes a delete for each row of a sweep, since a reader of one stream could not order news of a whole table against its rows. Live
+ * changes and checkpoints go on between them, and a row that is written meanwhile needs none. Only a truncation has a place among its
+ * table's changes, so it ends before the next of those.
  *
- * <p>A successor meets the sweep again, and a shard would drop what it wrote below the changes that have overtaken it. So it waits until
- * it has passed them. If the table's own next change comes first, a shard that has anything later has all the deletes too.
+ * <p>A successor gets the sweeps from the checkpoint or the log, and a shard would drop what it wrote below the changes that have overtaken
+ * them. So it waits until it has passed those. If a truncated table's next change comes first, a shard that has anything later has all the
+ * deletes too.
  */
 final class Deletions {
     private static final Duration SLICE = Duration.ofMillis(1);
+
+    /** Of the keys that are written during a scan. Beyond this, live changes wait for its end. */
+    private static final int MOST_KEY_BYTES = 8 << 20;
+
+    private static final int KEY_OVERHEAD_BYTES = 100;
+
+    /**
+     * A sweep that has not ended, as a checkpoint keeps it.
+     *
+     * @param identity that of the target
+     * @param lsn that of its cause. Whoever starts from an earlier checkpoint meets the sweep again.
+     * @param cause the JSON for the header of each delete
+     */
+    record Due(String target, long identity, Sweep sweep, boolean isTruncation, long lsn, String cause) {}
 
     private final BraidClient client;
     private final NamedWriter writer;
     private final UnsavedWrites unsaved;
     private final Positions positions;
+    private final String source;
     private final Position ofEarlierRuns;
-    private final Map<String, Pending> byTarget = new LinkedHashMap<>();
 
-    Deletions(BraidClient client, NamedWriter writer, UnsavedWrites unsaved, Positions positions) {
+    /** Only the first of a target can have begun. */
+    private final Map<String, Deque<Scan>> byTarget = new LinkedHashMap<>();
+
+    Deletions(BraidClient client, NamedWriter writer, UnsavedWrites unsaved, Positions positions, String source) {
         this.client = client;
         this.writer = writer;
         this.unsaved = unsaved;
         this.positions = positions;
+        this.source = source;
         this.ofEarlierRuns = Positions.decode(writer.highestPosition());
     }
 
@@ -44,71 +68,124 @@ final class Deletions {
         return !byTarget.isEmpty();
     }
 
+    List<Due> pending() {
+        return byTarget.values().stream()
+                .flatMap(Deque::stream)
+                .flatMap(scan -> scan.byTable.values().stream())
+                .flatMap(List::stream)
+                .toList();
+    }
+
     /** Before the cluster has version 9, a successor may be of a release that would not wait, so nothing overtakes the deletes. */
-    void begin(StoredRows rows, CapturedChange cause) throws InterruptedException {
-        positions.pass(cause.position());
-        byTarget.put(rows.target(), new Pending(rows, cause));
-        if (cause.position().commitMicros() == 0) {
-            finish(rows.target());
+    void begin(Due due, Position cause) throws InterruptedException {
+        positions.pass(cause);
+        add(due);
+        if (cause.commitMicros() == 0) {
+            finish(due.target);
         }
+    }
+
+    void add(Due due) {
+        Deque<Scan> scans = byTarget.computeIfAbsent(due.target, target -> new ArrayDeque<>());
+        if (scans.isEmpty() || scans.getLast().pass != null) {
+            scans.add(new Scan(due.target));
+        }
+        scans.getLast().add(due);
     }
 
     /** Works for about a millisecond, and waits for no row. */
     void writeSome() throws InterruptedException {
         if (arePending() && positions.haveReached(ofEarlierRuns)) {
-            Pending first = byTarget.values().iterator().next();
-            if (first.scan().isDone() && client.await(first.scan()).visitFor(SLICE, first::delete)) {
-                byTarget.remove(first.rows.target());
+            Deque<Scan> scans = byTarget.values().iterator().next();
+            Scan first = scans.element();
+            if (first.pass().isDone() && client.await(first.pass()).visitFor(SLICE, first::delete)) {
+                scans.remove();
+                byTarget.values().removeIf(Deque::isEmpty);
             }
         }
     }
 
-    /** A change whose position has a time is never the first of its transaction, so there is a place just below it. */
-    void finishBefore(String target, Position next) throws InterruptedException {
-        if (byTarget.containsKey(target)) {
+    /**
+     * Must precede each write of a row, which names the schema and name of its table. A change whose position has a time is never the first
+     * of its transaction, so there is a place just below it.
+     */
+    void before(String target, String schema, String table, Bytes key, Position next) throws InterruptedException {
+        Deque<Scan> scans = byTarget.get(target);
+        if (scans == null) {
+            return;
+        }
+        List<String> name = List.of(schema, table);
+        if (scans.stream().anyMatch(scan -> scan.truncated.contains(name))
+                || !scans.element().trySpare(key)) {
             positions.pass(new Position(next.generation(), next.lsn(), next.index() - 1, next.commitMicros()));
             finish(target);
         }
     }
 
-    void finishBelow(long lsn) throws InterruptedException {
-        for (Pending pending : List.copyOf(byTarget.values())) {
-            if (pending.cause.position().lsn() < lsn) {
-                finish(pending.rows.target());
-            }
-        }
-    }
-
     private void finish(String target) throws InterruptedException {
-        Pending pending = requireNonNull(byTarget.remove(target));
-        client.await(pending.scan()).visitAll(pending::delete);
+        for (Scan scan : byTarget.getOrDefault(target, new ArrayDeque<>())) {
+            client.await(scan.pass()).visitAll(scan::delete);
+        }
+        byTarget.remove(target);
     }
 
-    private final class Pending {
-        final StoredRows rows;
-        final CapturedChange cause;
-        private final List<Header> header;
-        private @Nullable CompletableFuture<StoredRows.Pass> scan;
+    /** One way through a table in Braid, for the sweeps of any number of its partitions. */
+    private final class Scan {
+        final Map<List<String>, List<Due>> byTable = new HashMap<>();
+        final Set<List<String>> truncated = new HashSet<>();
 
-        Pending(StoredRows rows, CapturedChange cause) {
-            this.rows = rows;
-            this.cause = cause;
-            this.header = TableSink.headerOf(cause);
+        @Nullable
+        CompletableFuture<StoredRows.Pass> pass;
+
+        private final String target;
+        private final Map<String, List<Header>> headers = new HashMap<>();
+        private final Set<Bytes> spared = new HashSet<>();
+        private long sparedBytes;
+
+        Scan(String target) {
+            this.target = target;
         }
 
-        CompletableFuture<StoredRows.Pass> scan() {
-            if (scan == null) {
-                scan = writer.flush()
-                        .thenApplyAsync(
-                                saved -> rows.open(client),
-                                work -> PostgresConnector.startThread("source-" + rows.source() + "-scan", work));
+        void add(Due due) {
+            byTable.computeIfAbsent(due.sweep.table(), table -> new ArrayList<>())
+                    .add(due);
+            if (due.isTruncation) {
+                truncated.add(due.sweep.table());
             }
-            return scan;
+        }
+
+        /** It reads the rows as they are once all writes so far are saved. */
+        CompletableFuture<StoredRows.Pass> pass() {
+            if (pass == null) {
+                pass = writer.flush()
+                        .thenApplyAsync(
+                                saved -> new StoredRows(source, target, row -> true).open(client),
+                                work -> PostgresConnector.startThread("source-" + source + "-scan", work));
+            }
+            return pass;
+        }
+
+        /** Returns false if there is no room to note that a key has a newer change than the scan may show. */
+        boolean trySpare(Bytes key) {
+            if (pass == null) {
+                return true;
+            } else if (sparedBytes >= MOST_KEY_BYTES) {
+                return false;
+            }
+            sparedBytes += spared.add(key) ? key.length() + KEY_OVERHEAD_BYTES : 0;
+            return true;
         }
 
         void delete(Bytes key, StoredRows.Row row) throws InterruptedException {
-            writer.write(rows.target(), key, null, header, positions.nextAfter(cause.position()));
-            unsaved.add(key.length() + cause.value().length);
+            Optional<Due> due = byTable.getOrDefault(List.of(row.schema(), row.table()), List.of()).stream()
+                    .filter(each -> each.sweep.takes(row))
+                    .findFirst();
+            if (due.isPresent() && !spared.contains(key)) {
+                String cause = due.get().cause;
+                List<Header> header = headers.computeIfAbsent(cause, json -> TableSink.headerOf(Bytes.utf8(json)));
+                writer.write(target, key, null, header, positions.next());
+                unsaved.add(key.length() + cause.length());
+            }
         }
     }
 }

@@ -186,7 +186,7 @@ final class Leftovers {
                     rows.target(),
                     key,
                     isNews ? drop : null,
-                    isNews ? List.of() : List.of(new Header(TableSink.DELETE_HEADER, drop)),
+                    isNews ? List.of() : TableSink.headerOf(drop),
                     positions.nextAfter(at));
             unsaved.add(key.length() + drop.length());
         });

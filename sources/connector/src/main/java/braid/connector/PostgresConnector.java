@@ -49,6 +49,11 @@ public final class PostgresConnector implements Connector {
     }
 
     @Override
+    public CompletableFuture<Void> checkSettings(SourceSpec spec) {
+        return check(spec, SourceCheck::requireReady);
+    }
+
+    @Override
     public CompletableFuture<Void> reach(SourceSpec spec) {
         return check(spec, Capture::heldWalBytes);
     }

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.List;
 import braid.postgres.Checkpoint;
 import braid.postgres.Table;
 import braid.wire.ByteReader;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint as the state of a named writer: the source's identity and beginning, two parts of compressed JSON, and whether its
- * {@link Leftovers} are gone, which release 0.7.0 neither writes nor reads. The
+ * {@link Leftovers} are gone and which {@link Deletions} are not, which release 0.7.0 neither writes nor reads. The
  * tables' definitions are most of it and seldom change, so they are compressed only when they do.
  */
 final class StateFormat {
@@ -33,7 +34,7 @@ final class StateFormat {
     private static final int MOST_CHANGING_BYTES = 128 << 10;
 
     /** {@code targets} has for each table the identity of the one in Braid that its rows went to. */
-    record State(long beginning, Checkpoint checkpoint, Map<String, Long> targets, boolean isSwept) {}
+    record State(long beginning, Checkpoint checkpoint, Map<String, Long> targets, boolean isSwept, List<Deletions.Due> sweeps) {}
 
     private record Definitions(Map<String, Table> tables, Map<String, Long> targets) {}
 
@@ -41,7 +42,7 @@ final class StateFormat {
     private Bytes lastDefinitions = Bytes.EMPTY;
 
     @SuppressWarnings("ReferenceEquality") // A capture keeps the object until a definition changes.
-    Bytes write(long identity, long beginning, Checkpoint checkpoint, ToLongFunction<Table> targetOf, boolean isSwept) {
+    Bytes write(long identity, long beginning, Checkpoint checkpoint, ToLongFunction<Table> targetOf, boolean isSwept, List<Deletions.Due> sweeps) {
         if (checkpoint.tables() != lastTables) {
             lastTables = checkpoint.tables();
             lastDefinitions = compress(new Definitions(
@@ -55,15 +56,18 @@ final class StateFormat {
         out.writeSigned(beginning);
         out.writeSized(lastDefinitions);
         out.writeSized(changing.length() <= MOST_CHANGING_BYTES ? changing : compress(rest.withCopiesForRereads()));
-        if (isSwept) {
-            noteSwept(out);
+        if (isSwept || !sweeps.isEmpty()) {
+            noteSweeps(out, isSwept, sweeps);
         }
         return out.view();
     }
 
     @Since(SWEPT_SINCE)
-    private static void noteSwept(ByteWriter out) {
-        out.writeSigned(1);
+    private static void noteSweeps(ByteWriter out, boolean isSwept, List<Deletions.Due> sweeps) {
+        out.writeSigned(isSwept ? 1 : 0);
+        if (!sweeps.isEmpty()) {
+            out.writeSized(compress(sweeps));
+        }
     }
 
     /** Returns nothing for the state of an earlier source, or any other writer, that had the name. */
@@ -76,7 +80,8 @@ final class StateFormat {
         Definitions definitions = expand(in.readSized(), Definitions.class);
         Checkpoint rest = expand(in.readSized(), Checkpoint.class);
         boolean isSwept = in.hasRemaining() && in.readSigned() != 0;
-        return Optional.of(new State(beginning, rest.withTables(definitions.tables), definitions.targets, isSwept));
+        List<Deletions.Due> sweeps = in.hasRemaining() ? List.of(expand(in.readSized(), Deletions.Due[].class)) : List.of();
+        return Optional.of(new State(beginning, rest.withTables(definitions.tables), definitions.targets, isSwept, sweeps));
     }
 
     private static Bytes compress(Object value) {

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.List;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import java.util.HashMap;
@@ -21,12 +22,14 @@ final class SweepScout {
 
     private final BraidClient client;
     private final NamedWriter writer;
+    private final String source;
     private final Executor thread;
-    private final Map<String, Look> byTable = new HashMap<>();
+    private final Map<List<String>, Look> byTable = new HashMap<>();
 
     SweepScout(BraidClient client, NamedWriter writer, String source) {
         this.client = client;
         this.writer = writer;
+        this.source = source;
         this.thread = new ThreadPoolExecutor(
                 0,
                 1,
@@ -38,10 +41,10 @@ final class SweepScout {
 
     /** Begins to look at the first call for a sweep. */
     boolean hasLooked(Sweep sweep, String target) {
-        Look look = byTable.get(sweep.table().id());
+        Look look = byTable.get(sweep.table());
         if (look == null || !look.olderThan.equals(sweep.olderThan())) {
-            look = new Look(sweep.olderThan(), lookFor(sweep.in(target)));
-            byTable.put(sweep.table().id(), look);
+            look = new Look(sweep.olderThan(), lookFor(new StoredRows(source, target, sweep::takes)));
+            byTable.put(sweep.table(), look);
         }
         return look.foundRows.isDone();
     }
@@ -53,7 +56,7 @@ final class SweepScout {
 
     /** After a look that failed, the sweep itself meets the failure or succeeds. */
     boolean hasFoundNothingFor(Sweep sweep) {
-        Look look = byTable.remove(sweep.table().id());
+        Look look = byTable.remove(sweep.table());
         return look != null
                 && look.olderThan.equals(sweep.olderThan())
                 && !look.foundRows.exceptionally(failure -> true).getNow(true);

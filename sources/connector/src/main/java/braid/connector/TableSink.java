@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 import braid.catalog.OwedRows;
 import static java.util.Objects.requireNonNull;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 /** Writes a capture's changes to tables, and keeps its checkpoint as the named writer's. It lasts for one epoch. */
 final class TableSink implements ChangeSink {
     /** A delete has no value, so its JSON is in this header. */
-    static final String DELETE_HEADER = "change";
+    private static final String DELETE_HEADER = "change";
 
     private final BraidClient client;
     private final NamedWriter writer;
@@ -78,7 +79,7 @@ final class TableSink implements ChangeSink {
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
         this.scout = new SweepScout(client, writer, spec.name());
-        this.deletions = new Deletions(client, writer, unsaved, positions);
+        this.deletions = new Deletions(client, writer, unsaved, positions, spec.name());
         this.registry = registry;
         this.debts = new RowDebts(client, registry, targets, this::nameOf);
         this.progress = new ProgressWriter(client, writer, spec, targets, positions, debts::lackingErasedRows);
@@ -86,6 +87,10 @@ final class TableSink implements ChangeSink {
         hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
         boolean isSwept = hasBegun && stored.orElseThrow().isSwept();
         leftovers = new Leftovers(client, writer, unsaved, spec, positions, isSwept ? Stream.empty() : targets.names());
+        stored.filter(state -> hasBegun).stream() // After a repair, the copies and the leftovers see to those rows.
+                .flatMap(state -> state.sweeps().stream())
+                .filter(due -> targets.identityOf(due.target()) == due.identity())
+                .forEach(deletions::add);
         latest = stored.map(state ->
                 state.checkpoint().suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
     }
@@ -127,13 +132,12 @@ final class TableSink implements ChangeSink {
         change.requireWithinLimits();
         String table = nameOf(change.definition());
         progress.onChange();
-        deletions.finishBefore(table, change.position());
         switch (change.op()) {
             case CREATE, UPDATE, READ -> {
                 firstRows.putIfAbsent(change.table(), change.position());
                 write(table, change, Bytes.of(change.value()), List.of());
             }
-            case DELETE -> write(table, change, null, headerOf(change));
+            case DELETE -> write(table, change, null, headerOf(Bytes.of(change.value())));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
                 if (beginsFirstCopy(change.definition())) {
@@ -157,8 +161,8 @@ final class TableSink implements ChangeSink {
 
     @Override
     public boolean isReadyToSweep(Table table, Position olderThan) {
-        Sweep sweep = new Sweep(spec.name(), table, olderThan.toString());
-        return isNeedless(sweep) || scout.hasLooked(sweep, nameOf(table));
+        Sweep sweep = Sweep.of(table, olderThan.toString());
+        return isNeedless(table, sweep) || scout.hasLooked(sweep, nameOf(table));
     }
 
     @Override
@@ -194,15 +198,17 @@ final class TableSink implements ChangeSink {
         latest = Optional.of(checkpoint);
         hasBegun = true;
         progress.writeIfReady();
-        sweepBefore(checkpoint);
-        Set<String> unswept = leftovers.pending();
+        sweepLeftovers(checkpoint);
+        List<Deletions.Due> sweeps = deletions.pending();
+        Set<String> unswept = new HashSet<>(leftovers.pending());
+        sweeps.forEach(due -> unswept.add(due.target()));
         List<OwedRows> paid = debts.pay(checkpoint, unswept, (table, key) -> deleteErased(table, key, checkpoint));
         Bytes state = format.write(
                 source.identity(),
                 source.beginning().ticket(),
                 checkpoint,
                 table -> targets.identityOf(nameOf(table)),
-                unswept.isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE);
+                leftovers.pending().isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE, sweeps.stream().filter(due -> due.lsn() < checkpoint.lsn()).toList());
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> {
             savedLsn = checkpoint.lsn();
             if (checkpoint.owed() == null) { // Otherwise the tables have yet to be made, and another follows at once.
@@ -228,8 +234,9 @@ final class TableSink implements ChangeSink {
         client.await(writer.flush());
     }
 
-    private void write(String table, CapturedChange change, @Nullable Bytes value, List<Header> headers) {
+    private void write(String table, CapturedChange change, @Nullable Bytes value, List<Header> headers) throws InterruptedException {
         Bytes key = Bytes.of(requireNonNull(change.key()));
+        deletions.before(table, change.definition().schema(), change.definition().name(), key, change.position());
         writer.write(table, key, value, headers, positions.of(change.position()));
         debts.onWritten(table, key);
     }
@@ -237,32 +244,32 @@ final class TableSink implements ChangeSink {
     /** Nothing tells any more which partition had the row, so the header names the table in Braid's spelling. */
     private void deleteErased(String table, Bytes key, Checkpoint checkpoint) {
         String[] root = TableNames.rootIn(spec, table).split("\\.", 2);
-        Header header = new Header(DELETE_HEADER, OwnChanges.of("d", spec, root[0], root[1], checkpoint));
-        writer.write(table, key, null, List.of(header), positions.nextAfter(marker));
+        List<Header> header = headerOf(OwnChanges.of("d", spec, root[0], root[1], checkpoint));
+        writer.write(table, key, null, header, positions.nextAfter(marker));
         progress.onChange();
     }
 
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
-        Sweep sweep = new Sweep(spec.name(), cause.definition(), olderThan);
-        if (!isNeedless(sweep) && !scout.hasFoundNothingFor(sweep)) {
-            deletions.begin(sweep.in(nameOf(cause.definition())), cause);
+        Sweep sweep = Sweep.of(cause.definition(), olderThan);
+        if (!isNeedless(cause.definition(), sweep) && !scout.hasFoundNothingFor(sweep)) {
+            String target = nameOf(cause.definition());
+            boolean isTruncation = cause.op() == CapturedChange.Op.SWEEP && olderThan.equals(cause.position().toString());
+            String json = Bytes.of(cause.value()).text();
+            deletions.begin(new Deletions.Due(target, targets.identityOf(target), sweep, isTruncation, cause.position().lsn(), json), cause.position());
         }
     }
 
     /** A first copy into a new table leaves no older row, which spares a read of all that it wrote. */
-    private boolean isNeedless(Sweep sweep) {
-        Position first = firstRows.get(sweep.table().id());
-        return targets.isNew(nameOf(sweep.table()))
+    private boolean isNeedless(Table table, Sweep sweep) {
+        Position first = firstRows.get(table.id());
+        return targets.isNew(nameOf(table))
                 && (first == null || first.toString().compareTo(sweep.olderThan()) >= 0);
     }
 
-    private void sweepBefore(Checkpoint checkpoint) {
+    /** They wait for the other deletes, which can be of the same rows. */
+    private void sweepLeftovers(Checkpoint checkpoint) {
         try {
-            if (deletions.arePending()) {
-                progress.onChange();
-                deletions.finishBelow(checkpoint.lsn());
-            }
-            if (leftovers.sweepSome(checkpoint, savedLsn)) {
+            if (!deletions.arePending() && leftovers.sweepSome(checkpoint, savedLsn)) {
                 progress.onChange();
             }
         } catch (InterruptedException stopped) {
@@ -291,7 +298,7 @@ final class TableSink implements ChangeSink {
         return namesByRoot.computeIfAbsent(table.root(), root -> TableNames.of(spec, table));
     }
 
-    static List<Header> headerOf(CapturedChange change) {
-        return List.of(new Header(DELETE_HEADER, Bytes.of(change.value())));
+    static List<Header> headerOf(Bytes json) {
+        return List.of(new Header(DELETE_HEADER, json));
     }
 }

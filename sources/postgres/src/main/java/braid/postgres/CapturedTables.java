@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.stream.Collectors;
 import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 import braid.postgres.ChangeJson.Place;
@@ -198,9 +199,13 @@ final class CapturedTables {
      * Returns whether any definition or suspension changes.
      */
     boolean apply(TableSurvey.Result survey, NewTables newTables, long markerXid) throws SQLException, InterruptedException {
-        List<Table> known = Stream.concat(
+        Map<Boolean, List<Table>> byExclusion = Stream.concat(
                         tables.values().stream(), suspended.values().stream().map(Suspension::table))
-                .toList();
+                .collect(Collectors.partitioningBy(survey::excludes));
+        for (Table table : requireNonNull(byExclusion.get(true))) {
+            suspend(table, table.id() + " is no longer among the source's tables. Its rows stay as they are.");
+        }
+        List<Table> known = requireNonNull(byExclusion.get(false));
         Review review = new Review(survey, tables, known, doubts, everSurveyed);
         Map<String, Table> nowCaptured = new HashMap<>(review.tooNew());
         Map<String, Suspension> nowSuspended = new HashMap<>();

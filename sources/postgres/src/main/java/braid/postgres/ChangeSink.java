@@ -34,7 +34,7 @@ public interface ChangeSink {
      */
     boolean isReadyToSweep(Table table, Position olderThan);
 
-    /** Returns whether it is still deleting the rows of a sweep. A checkpoint would have to wait for that. */
+    /** Returns whether it is still deleting the rows of a sweep. Its checkpoints keep what is left of that. */
     default boolean isSweeping() {
         return false;
     }

@@ -142,7 +142,6 @@ final class Session implements AutoCloseable {
                 onMarker(commit);
             } else if (continuity.isProved()
                     && output.hasPassedAny()
-                    && !sink.isSweeping()
                     && System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
                 checkpoint(commit);
             }
@@ -190,12 +189,9 @@ final class Session implements AutoCloseable {
         boolean renumbered = output.upgrade();
         sink.wantedRows(tables.captured().values()).forEach(copier::readAgain);
         heardThroughMicros = commit.commitMicros();
+        checkpoint(commit);
         // Definitions and numbers decide what becomes of the following changes, which must be the same after a crash.
-        boolean mustBeSaved = redefined || renumbered || !requests.isEmpty();
-        if (mustBeSaved || !sink.isSweeping()) {
-            checkpoint(commit);
-        }
-        if (mustBeSaved) {
+        if (redefined || renumbered || !requests.isEmpty()) {
             checkpoints.awaitAll();
             requests.forEach(request -> request.accepted().complete(null));
         }

@@ -34,14 +34,19 @@ public final class SourceCheck {
 
     /** Throws unless a new source can capture all its tables, and would take no other's slot. */
     public static void requireNew(SourceConfig source) throws SQLException {
-        source.url().requireNoIdleOption();
-        requireNone(problems(source));
+        requireReady(source);
         try (Database database = Database.forQueries(source)) {
             if (Slot.find(database, source).isPresent()) {
                 requireNone(List.of("The slot " + source.slot() + " exists already. Give the source another name, or if"
                         + " nothing needs that slot, run SELECT pg_drop_replication_slot('" + source.slot() + "')."));
             }
         }
+    }
+
+    /** Throws unless a source can capture all its tables. */
+    public static void requireReady(SourceConfig source) throws SQLException {
+        source.url().requireNoIdleOption();
+        requireNone(problems(source));
     }
 
     /** Throws unless a capture can run. It would suspend the tables that have problems. */

@@ -36,7 +36,7 @@ public final class SourceException extends RuntimeException {
         return new SourceException(
                 Kind.TOO_LARGE,
                 ("%s A change may have %d bytes as JSON, and its key %d. Make the row smaller or delete it, and then repair"
-                                + " the source. Or drop the source, and add it again with that table excluded.")
+                                + " the source. Or exclude that table with 'source add --replace' before the repair.")
                         .formatted(cause, CapturedChange.MOST_BYTES, CapturedChange.MOST_KEY_BYTES));
     }
 

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.sql.ResultSet;
@@ -117,15 +118,23 @@ final class TableSurvey {
      * The selected tables, as one snapshot has them.
      *
      * @param selectedInPart the OIDs of the partitioned tables that have a partition which is not selected
+     * @param unselected by OID, the name of each other table and then those of all that it is a partition of
      * @param sendsAttached whether the server is sure to send the changes of a table from when it is attached to a published root
      */
-    record Result(List<Finding> findings, Snapshot snapshot, Set<Long> selectedInPart, boolean sendsAttached) {
+    record Result(List<Finding> findings, Snapshot snapshot, Set<Long> selectedInPart, Map<Long, List<String>> unselected, boolean sendsAttached) {
         Result with(List<Finding> others) {
-            return new Result(others, snapshot, selectedInPart, sendsAttached);
+            return new Result(others, snapshot, selectedInPart, unselected, sendsAttached);
+        }
+
+        /** Returns whether a table is still where it was, and only the source's patterns leave it out. */
+        boolean excludes(Table table) {
+            List<String> names = unselected.getOrDefault(table.oid(), List.of(""));
+            return names.get(0).equals(table.schema() + "." + table.name())
+                    && (!table.sharesKeys() || names.get(names.size() - 1).equals(String.join(".", table.root())));
         }
     }
 
-    private record Listed(long oid, long top, boolean selected) {}
+    private record Listed(long oid, long top, List<String> names) {}
 
     private final Database database;
     private final SourceConfig source;
@@ -142,18 +151,22 @@ final class TableSurvey {
         Snapshot snapshot = database.snapshot();
         List<Long> wanted = new ArrayList<>();
         Set<Long> selectedInPart = new HashSet<>();
+        Map<Long, List<String>> unselected = new HashMap<>();
         Database.RowReader<Listed> reader =
-                row -> new Listed(row.getLong(1), row.getLong(2), selected.test(texts(row, "names")));
+                row -> new Listed(row.getLong(1), row.getLong(2), texts(row, "names"));
         for (Listed table : database.rowsInPages(NAMES_PER_PAGE, NAMES, reader)) {
-            if (table.selected) {
+            if (selected.test(table.names)) {
                 wanted.add(table.oid);
-            } else if (table.top != table.oid) {
-                selectedInPart.add(table.top);
+            } else {
+                unselected.put(table.oid, table.names);
+                if (table.top != table.oid) {
+                    selectedInPart.add(table.top);
+                }
             }
         }
         List<Finding> findings = find(OF_MANY, Database.arrayOf(wanted));
         database.connection().setAutoCommit(true);
-        return new Result(findings, snapshot, selectedInPart, database.majorVersion() >= SENDS_ATTACHED_SINCE);
+        return new Result(findings, snapshot, selectedInPart, unselected, database.majorVersion() >= SENDS_ATTACHED_SINCE);
     }
 
     /** Returns all that a pattern can match, whether or not it is selected. */
