@@ -26,6 +26,6 @@ The other options were given up on paper, so they have no figures.
 ## What is left
 
 - A feed of release 0.7.0 that has a progress table is resized to one stream, but its Kafka topic keeps its partitions.
-- A recopy after a migration or a backfill holds up no snapshot. Each row is then as it was before the migration, or newer.
+- A backfill holds up no snapshot. A migration's copy did not at first, [which was wrong](bugs/snapshot-did-not-wait-for-a-migrations-copy.md).
 - A reader from `earliest` passes progress records that were true when they were written, also if an erasure has since taken a row.
 - A dead node, or a shard without a majority, holds up the end of every erasure. Its journal may have the value as a former replica or an intake, and nobody can ask it.

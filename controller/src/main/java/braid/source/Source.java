@@ -44,6 +44,10 @@ public record Source(
             return new Beginning(ticket, lossesOf(catalog));
         }
 
+        public boolean followsLoss() {
+            return losses != 0;
+        }
+
         boolean precedesLossIn(Catalog catalog) {
             return losses != lossesOf(catalog);
         }

@@ -110,7 +110,12 @@ public final class SourceTables {
                 .filter(row -> row.equals(catalog.get(OwedRows.KIND, row.name())))
                 .filter(row -> row.ofAllSources(catalog).size() > 1)
                 .forEach(row -> draft.remove(OwedRows.KIND, row.name()));
-        note.notes().unfilled().forEach(table -> owe(draft, table, source, Bytes.EMPTY));
+        // A source that has yet to be repaired may have lost rows in the same tables.
+        Source.allIn(catalog).stream()
+                .filter(each -> each.equals(source)
+                        || (each.spec().into().equals(source.spec().into())
+                                && each.beginning().precedesLossIn(catalog)))
+                .forEach(each -> note.notes().unfilled().forEach(table -> owe(draft, table, each, Bytes.EMPTY)));
     }
 
     private void owe(Draft draft, int table, Source source, Bytes key) {

@@ -1,5 +1,6 @@
 package braid.examples;
 
+import braid.model.BraidException;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.Batch;
@@ -161,7 +162,7 @@ public final class PostgresMirror {
                     .startingAt(Start.snapshot())
                     .ownCursors(cursors)
                     .minEpoch(cursors.highestEpoch() + 1);
-            try (GroupWorker worker = braid.join(options)) {
+            try (GroupWorker worker = join(braid, options)) {
                 while (true) {
                     Batch batch = worker.poll(Duration.ofSeconds(1));
                     if (batch != null && cursors.advance(batch)) {
@@ -172,6 +173,20 @@ public final class PostgresMirror {
                         database.rollback();
                     }
                 }
+            }
+        }
+    }
+
+    /** A snapshot waits for its tables' copies, which can outlast the client's timeout. */
+    private static GroupWorker join(BraidClient braid, GroupOptions options) {
+        while (true) {
+            try {
+                return braid.join(options);
+            } catch (BraidException refusal) {
+                if (!refusal.isRetryable()) {
+                    throw refusal;
+                }
+                System.err.println("Waiting: " + refusal.getMessage());
             }
         }
     }

@@ -1,5 +1,6 @@
 package braid.examples;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -248,6 +249,34 @@ class ExamplesTest {
             awaitEqual("SELECT count(*) FROM ONLY bills", first, second, mirror);
 
             assertThat(count(second, "SELECT count(*) FROM old")).isEqualTo(2);
+        }
+        sources.drop(source, false).join();
+    }
+
+    @Test
+    void aMirrorWaitsForACopyThatOutlastsItsClientsTimeout(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String table = "CREATE TABLE items (id int PRIMARY KEY)";
+        postgres.execute(table);
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("slow", url, "", "", List.of("*.*"), List.of(), "slow", 64))
+                .join();
+        try (Connection first = postgres.connect();
+                Statement writer = first.createStatement();
+                Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            postgres.execute(table.replace("items", "late"));
+            writer.execute("BEGIN; INSERT INTO late VALUES (1)"); // The table's copy waits for this.
+            await(() -> sources.show("slow").join().progress().tables().size() == 2);
+            inMirror.execute(table.replace("items", "late"));
+            Process mirror = launch(PostgresMirror.class, cluster.servers(), "slow.public.late", "late", mirrorUrl);
+
+            assertThat(mirror.waitFor(20, TimeUnit.SECONDS)).isFalse();
+            writer.execute("COMMIT");
+            awaitEqual("SELECT count(*) FROM late", first, second, mirror);
         }
         sources.drop(source, false).join();
     }

@@ -80,6 +80,55 @@ final class SourceVouchingTest extends SourceFixture {
     }
 
     @Test
+    void aSnapshotWaitsForTheCopyAfterAMigration() throws Exception {
+        sql("create table users (id int primary key); insert into users select generate_series(1, 50000)");
+        add().succeeded();
+        catchUp("shop");
+
+        sql("alter table users alter id type bigint");
+        await("the copy", () -> status().progress().count(TableState.COPYING) == 1);
+
+        assertThat(rowsAfter(read(USERS, Start.snapshot())).keySet().stream().filter(key -> key.endsWith("\"}")).count())
+                .isEqualTo(50_000);
+        assertThat(read(USERS, Start.snapshot()).size()).isEqualTo(50_000);
+    }
+
+    @Test
+    void aTableWithoutSnapshotsHoldsUpOnlyItsOwnDeletes() throws Exception {
+        sql("create table users (id int primary key); insert into users values (1); create table stock (id int primary key)");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("table", "set", USERS, "--keep", "changes", "--force").succeeded();
+
+        sql("truncate users");
+        await("the problem", () -> !status().progress().troubled().isEmpty());
+        sql("insert into stock values (1)");
+
+        await("the other row", () -> changes("shop.public.stock").size() == 1);
+        assertThat(status().progress().state()).isEqualTo(SourceState.RUNNING);
+        shell.run("table", "set", USERS, "--keep", "latest", "--complete").succeeded();
+        awaitEqual("users");
+    }
+
+    @Test
+    void largeErasedRowsWithATimeInTheirKeyAreReadAgainOnce() throws Exception {
+        sql("""
+                create table users (id int, born timestamptz, photo text, primary key (id, born));
+                insert into users select generate_series(1, 12), '2027-01-05', repeat('x', 1000000)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        for (Change row : changes(USERS)) {
+            braid.await(braid.admin().erase(USERS, row.key()));
+        }
+        shell.run("source", "resume", "shop").succeeded();
+
+        assertThat(read(USERS, Start.snapshot()).size()).isEqualTo(12);
+        assertThat(changes(USERS).size()).isEqualTo(24);
+    }
+
+    @Test
     void aNewPartitionBesideASuspendedOneHoldsNoSnapshotUp() throws Exception {
         sql("""
                 create table users (id int primary key) partition by range (id);

@@ -1,5 +1,7 @@
 package braid.connector;
 
+import braid.model.ErrorCode;
+import braid.model.BraidException;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Header;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deletions {
     private static final Duration SLICE = Duration.ofMillis(1);
+    private static final Duration REST = Duration.ofSeconds(5);
 
     /** Of the keys that are written during a scan. Beyond this, live changes wait for its end. */
     private static final int MOST_KEY_BYTES = 8 << 20;
@@ -95,14 +98,19 @@ final class Deletions {
 
     /** Works for about a millisecond, and waits for no row. */
     void writeSome() throws InterruptedException {
-        if (arePending() && positions.haveReached(ofEarlierRuns)) {
-            Deque<Scan> scans = byTarget.values().iterator().next();
-            Scan first = scans.element();
-            if (first.pass().isDone() && client.await(first.pass()).visitFor(SLICE, first::delete)) {
-                scans.remove();
-                byTarget.values().removeIf(Deque::isEmpty);
-            }
+        Optional<Deque<Scan>> due = byTarget.values().stream()
+                .filter(scans -> !scans.element().rests())
+                .findFirst();
+        if (due.isPresent() && positions.haveReached(ofEarlierRuns) && due.get().element().writeSome()) {
+            due.get().remove();
+            byTarget.values().removeIf(Deque::isEmpty);
         }
+    }
+
+    /** Returns why a table's rows cannot be deleted, or the empty string. */
+    String problemOf(String target) {
+        Deque<Scan> scans = byTarget.get(target);
+        return scans == null ? "" : scans.element().problem;
     }
 
     /**
@@ -137,10 +145,13 @@ final class Deletions {
         @Nullable
         CompletableFuture<StoredRows.Pass> pass;
 
+        String problem = "";
+
         private final String target;
         private final Map<String, List<Header>> headers = new HashMap<>();
         private final Set<Bytes> spared = new HashSet<>();
         private long sparedBytes;
+        private long refusedAtNanos;
 
         Scan(String target) {
             this.target = target;
@@ -151,6 +162,27 @@ final class Deletions {
                     .add(due);
             if (due.isTruncation) {
                 truncated.add(due.sweep.table());
+            }
+        }
+
+        boolean rests() {
+            return !problem.isEmpty() && System.nanoTime() - refusedAtNanos < REST.toNanos();
+        }
+
+        /** Returns whether that was all. A table that has no snapshot for now stops no other. */
+        boolean writeSome() throws InterruptedException {
+            try {
+                return pass().isDone() && client.await(pass()).visitFor(SLICE, this::delete);
+            } catch (BraidException refusal) {
+                if (refusal.code() != ErrorCode.CONFLICT) {
+                    throw refusal;
+                }
+                problem = "Its old rows cannot be deleted: " + refusal.getMessage();
+                refusedAtNanos = System.nanoTime();
+                pass = null;
+                spared.clear();
+                sparedBytes = 0;
+                return false;
             }
         }
 

@@ -129,10 +129,7 @@ final class Leftovers {
 
     /** A table waits for its copies, which write the rows that have only moved to another partition. The news come last. */
     private void beginLooks(Checkpoint checkpoint, Map<List<String>, List<String>> unselectedRoots) {
-        List<Table> all = Stream.concat(
-                        checkpoint.tables().values().stream(),
-                        checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
-                .toList();
+        List<Table> all = checkpoint.known().toList();
         Map<String, List<Table>> byTarget =
                 all.stream().collect(Collectors.groupingBy(table -> TableNames.of(spec, table)));
         for (String target : pending) {

@@ -88,7 +88,7 @@ final class RowDebts {
         Set<String> lacking = new HashSet<>(unswept);
         checkpoint.suspended().values().forEach(suspension -> lacking.add(nameOf.apply(suspension.table())));
         checkpoint.tables().values().stream()
-                .filter(table -> checkpoint.copies().containsKey(table.id()))
+                .filter(checkpoint::awaitsCopy)
                 .forEach(table -> lacking.add(nameOf.apply(table)));
         List<OwedRows> paid = taken.entrySet().stream()
                 .filter(debt -> !lacking.contains(targets.nameOf(debt.getKey().table()))

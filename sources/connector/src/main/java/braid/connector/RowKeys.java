@@ -22,6 +22,7 @@ final class RowKeys {
 
     private static final Set<Long> SMALL_INTEGERS = Set.of(21L, 23L);
     private static final long BIGINT = 20;
+    private static final Set<Long> TIMESTAMPS = Set.of(1114L, 1184L);
 
     /** These are strings in a key, which PostgreSQL takes as they are: name, text, char, varchar, date, the timestamps, numeric and uuid. */
     private static final Set<Long> STRINGS = Set.of(19L, 25L, 1042L, 1043L, 1082L, 1114L, 1184L, 1700L, 2950L);
@@ -57,8 +58,13 @@ final class RowKeys {
                 .map(column -> typeOf(table, column))
                 .allMatch(type -> isInteger(type) || STRINGS.contains(type));
         return arePlain
-                ? table.key().stream().map(column -> key.get(column).asText()).toList()
+                ? table.key().stream().map(column -> printed(key.get(column).asText(), typeOf(table, column))).toList()
                 : List.of();
+    }
+
+    /** The capture knows a row that it has read by the text which PostgreSQL prints. */
+    private static String printed(String value, long type) {
+        return TIMESTAMPS.contains(type) ? value.replace('T', ' ').replace("Z", "+00") : value;
     }
 
     private static boolean isInteger(long type) {

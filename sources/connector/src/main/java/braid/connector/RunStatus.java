@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.Map;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -31,7 +32,9 @@ final class RunStatus {
     private final long startedMillis = System.currentTimeMillis();
     private SourceState state = SourceState.STARTING;
     private String problem = "";
-    private Set<String> unswept = Set.of();
+    /** The tables in Braid that have rows left to delete, each with what keeps them from that, if anything. */
+    private Map<String, String> unswept = Map.of();
+
     private @Nullable Capture capture;
     private @Nullable Checkpoint checkpoint;
     private long savedAtNanos = System.nanoTime() - SLOT_LOOKS_APART.toNanos();
@@ -59,7 +62,7 @@ final class RunStatus {
         capture = started;
     }
 
-    synchronized void onSaved(Checkpoint saved, Set<String> withLeftovers) {
+    synchronized void onSaved(Checkpoint saved, Map<String, String> withLeftovers) {
         unswept = withLeftovers;
         checkpoint = saved;
         if (capture != null) {
@@ -131,9 +134,7 @@ final class RunStatus {
         }
         return checkpoint == null
                 ? List.of()
-                : Stream.concat(
-                                checkpoint.tables().values().stream(),
-                                checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
+                : checkpoint.known()
                         .filter(table -> TableNames.of(spec, table).equals(name))
                         .toList();
     }
@@ -157,10 +158,10 @@ final class RunStatus {
     private List<SourceTable> tablesIn(Checkpoint latest) {
         List<SourceTable> tables = new ArrayList<>();
         for (Table table : latest.tables().values()) {
-            TableState how = latest.awaitsCopy(table) || unswept.contains(TableNames.of(spec, table))
+            TableState how = latest.awaitsCopy(table) || unswept.containsKey(TableNames.of(spec, table))
                     ? TableState.COPYING
                     : TableState.LIVE;
-            String failure = latest.doubts().failedCopies().getOrDefault(table.id(), "");
+            String failure = latest.doubts().failedCopies().getOrDefault(table.id(), unswept.getOrDefault(TableNames.of(spec, table), ""));
             tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, failure));
         }
         latest.suspended()

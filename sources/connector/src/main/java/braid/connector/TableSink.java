@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.stream.Collectors;
 import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 import braid.catalog.OwedRows;
@@ -39,7 +40,7 @@ final class TableSink implements ChangeSink {
     private final SourceSpec spec;
     private final SharedBySources shared;
     private final UnsavedWrites unsaved;
-    private final BiConsumer<Checkpoint, Set<String>> onSaved;
+    private final BiConsumer<Checkpoint, Map<String, String>> onSaved;
     private final TargetTables targets;
     private final Positions positions;
     private final StateFormat format = new StateFormat();
@@ -53,6 +54,11 @@ final class TableSink implements ChangeSink {
 
     /** By table id, the first row that this run has written. */
     private final Map<String, Position> firstRows = new HashMap<>();
+
+    /** The ids of the tables that this run has suspended and not defined since. After a migration, no checkpoint has them so. */
+    private final Set<String> suspended = new HashSet<>();
+
+    private final Set<String> declaredComplete = new HashSet<>();
 
     private Optional<Checkpoint> latest;
     private Position marker = new Position(0, 0, 0);
@@ -68,7 +74,7 @@ final class TableSink implements ChangeSink {
             Source source,
             Connector.Registry registry,
             SharedBySources shared,
-            BiConsumer<Checkpoint, Set<String>> onSaved) {
+            BiConsumer<Checkpoint, Map<String, String>> onSaved) {
         this.client = client;
         this.writer = writer;
         this.source = source;
@@ -140,7 +146,7 @@ final class TableSink implements ChangeSink {
             case DELETE -> write(table, change, null, headerOf(Bytes.of(change.value())));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
-                if (beginsFirstCopy(change.definition())) {
+                if (suspended.remove(change.table()) || beginsFirstCopy(change.definition())) {
                     note(
                             List.of(),
                             List.of(targets.make(table, spec.partitions()).id()));
@@ -148,8 +154,12 @@ final class TableSink implements ChangeSink {
                 targets.prepare(table, spec.partitions());
                 tell(change);
             }
-            case SUSPEND -> tell(change);
+            case SUSPEND -> {
+                suspended.add(change.table());
+                tell(change);
+            }
             case DROP -> {
+                suspended.remove(change.table());
                 tell(change);
                 if (targets.identityOf(table) != 0) {
                     sweep(change, change.position().toString());
@@ -197,11 +207,13 @@ final class TableSink implements ChangeSink {
         }
         latest = Optional.of(checkpoint);
         hasBegun = true;
+        declareComplete(checkpoint);
         progress.writeIfReady();
         sweepLeftovers(checkpoint);
         List<Deletions.Due> sweeps = deletions.pending();
         Set<String> unswept = new HashSet<>(leftovers.pending());
         sweeps.forEach(due -> unswept.add(due.target()));
+        Map<String, String> problems = unswept.stream().collect(Collectors.toMap(table -> table, deletions::problemOf));
         List<OwedRows> paid = debts.pay(checkpoint, unswept, (table, key) -> deleteErased(table, key, checkpoint));
         Bytes state = format.write(
                 source.identity(),
@@ -212,7 +224,7 @@ final class TableSink implements ChangeSink {
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> {
             savedLsn = checkpoint.lsn();
             if (checkpoint.owed() == null) { // Otherwise the tables have yet to be made, and another follows at once.
-                onSaved.accept(checkpoint, unswept);
+                onSaved.accept(checkpoint, problems);
             }
         });
         progress.prepare(checkpoint, unswept, saved);
@@ -227,6 +239,26 @@ final class TableSink implements ChangeSink {
                 && (before.suspended().containsKey(defined.id())
                         || before.tables().values().stream()
                                 .noneMatch(other -> other.root().equals(defined.root())));
+    }
+
+    /**
+     * After a loss, a table that lacks values has no snapshot, not even for a sweep. The copies write every key again, so that refusal can
+     * give way to a wait for them.
+     */
+    private void declareComplete(Checkpoint checkpoint) {
+        Set<String> unfilled = leftovers.pending();
+        if (unfilled.isEmpty() || !source.beginning().followsLoss() || clusterVersion() < StateFormat.SWEPT_SINCE) {
+            return;
+        }
+        Stream<String> ofRows = checkpoint.known().map(this::nameOf);
+        List<String> due = Stream.concat(ofRows, Stream.of(TableNames.ofNews(spec), TableNames.ofProgress(spec)))
+                .filter(table -> unfilled.contains(table) || table.equals(TableNames.ofProgress(spec)))
+                .filter(declaredComplete::add)
+                .toList();
+        for (String table : due) {
+            note(List.of(), List.of(targets.make(table, spec.partitions()).id()));
+            client.await(client.admin().declareComplete(table));
+        }
     }
 
     /** Waits until all changes so far are saved. */

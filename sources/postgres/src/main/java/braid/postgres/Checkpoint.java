@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
@@ -83,6 +84,11 @@ public record Checkpoint(
 
     public Checkpoint withTables(Map<String, Table> captured) {
         return with(captured, suspended, copies, rereads);
+    }
+
+    /** Returns the captured and the suspended tables. */
+    public Stream<Table> known() {
+        return Stream.concat(tables.values().stream(), suspended.values().stream().map(Suspension::table));
     }
 
     /** Returns whether a captured table may lack rows or have wrong ones, until a copy or a reread has ended. */

@@ -98,7 +98,7 @@ final class AlteredTypesTest extends SourceFixture {
 
         assertThat(sink.changes("public.prices", CapturedChange.Op.CREATE))
                 .extracting(change -> change.after().get("price").asText())
-                .containsExactly("￥98,000");
+                .containsExactly("$980.00", "￥98,000");
         assertThat(sink.rows("public.prices"))
                 .extracting(row -> row.get("price").asText())
                 .containsExactly("￥98,000", "￥98,000");
