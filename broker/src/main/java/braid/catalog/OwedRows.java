@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * Says that a table lacks rows which a source has yet to read from its database. No snapshot of the table begins meanwhile.
  *
+ * @param source empty if it has stopped following the table before the copy ended
  * @param key empty for all the rows of a first copy, or else that of a row which an erasure has taken
  * @param ticket drawn anew each time, so that late word of an earlier delivery ends nothing
  */
@@ -20,6 +21,11 @@ public record OwedRows(int table, String source, Bytes key, long ticket) {
     /** By {@link #name}. */
     @Since(9)
     public static final Kind<OwedRows> KIND = new Kind<>("owed-rows/", OwedRows.class);
+
+    /** Stands for a copy that no source will end. Another first copy replaces it, and so does declaring the table complete. */
+    public static OwedRows abandoned(int table) {
+        return new OwedRows(table, "", Bytes.EMPTY, 0);
+    }
 
     public String name() {
         return KeyDigest.of(key).nameIn(table) + "/" + source;
@@ -45,6 +51,13 @@ public record OwedRows(int table, String source, Bytes key, long ticket) {
     }
 
     private BraidException refusalFor(Table lacking) {
+        if (source.isEmpty()) {
+            return new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("A snapshot of table '%s' would be incomplete: its source stopped following it before a copy had ended. Have a"
+                                    + " source copy it again, or run 'braid table set %1$s --keep latest --complete'.")
+                            .formatted(lacking.name()));
+        }
         String work = isOfOneRow() ? "copying an erased row of" : "still copying";
         return new BraidException(
                 ErrorCode.BUSY,

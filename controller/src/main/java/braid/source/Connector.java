@@ -51,9 +51,26 @@ public interface Connector {
      * @param unfilled the ids of those whose first copy is about to begin
      * @param delivered an erased row among these is owed by no other source either
      * @param missing the erased rows that its database lacks. The last source goes on owing such a row, until it has deleted it.
+     * @param excluded the ids of those that it follows no longer
      */
     @Since(9)
-    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered, List<OwedRows> missing) {}
+    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered, List<OwedRows> missing, List<Integer> excluded) {
+        public static TableNotes ofProgress(int table) {
+            return new TableNotes(List.of(table), List.of(), List.of(), List.of(), List.of());
+        }
+
+        public static TableNotes ofUnfilled(int table) {
+            return new TableNotes(List.of(), List.of(table), List.of(), List.of(), List.of());
+        }
+
+        public static TableNotes ofPaid(List<OwedRows> delivered, List<OwedRows> missing) {
+            return new TableNotes(List.of(), List.of(), delivered, missing, List.of());
+        }
+
+        public static TableNotes ofExcluded(int table) {
+            return new TableNotes(List.of(), List.of(), List.of(), List.of(), List.of(table));
+        }
+    }
 
     /** One node's work on one revision of a source. */
     interface Run {

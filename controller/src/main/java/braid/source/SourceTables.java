@@ -66,7 +66,15 @@ public final class SourceTables {
         draft.remove(Source.KIND, source.name());
         catalog.all(OwedRows.KIND, "").stream()
                 .filter(rows -> rows.source().equals(source.name()))
-                .forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
+                .forEach(rows -> abandon(draft, catalog, rows));
+    }
+
+    private static void abandon(Draft draft, Catalog catalog, OwedRows rows) {
+        draft.remove(OwedRows.KIND, rows.name());
+        if (!rows.isOfOneRow() && catalog.feed(rows.table()) != null) {
+            OwedRows abandoned = OwedRows.abandoned(rows.table());
+            draft.put(OwedRows.KIND, abandoned.name(), abandoned);
+        }
     }
 
     private CompletableFuture<Spellings> spell(Source source, Feed table, Bytes key) {
@@ -110,6 +118,14 @@ public final class SourceTables {
                 .filter(row -> row.equals(catalog.get(OwedRows.KIND, row.name())))
                 .filter(row -> row.ofAllSources(catalog).size() > 1)
                 .forEach(row -> draft.remove(OwedRows.KIND, row.name()));
+        note.notes().excluded().stream()
+                .flatMap(table -> catalog.all(OwedRows.KIND, table + "/").stream())
+                .filter(rows -> rows.source().equals(source.name()) && !rows.isOfOneRow())
+                .forEach(rows -> abandon(draft, catalog, rows));
+        note.notes().unfilled().stream()
+                .map(table -> OwedRows.abandoned(table).name())
+                .filter(name -> catalog.get(OwedRows.KIND, name) != null)
+                .forEach(name -> draft.remove(OwedRows.KIND, name));
         // A source that has yet to be repaired may have lost rows in the same tables.
         Source.allIn(catalog).stream()
                 .filter(each -> each.equals(source)

@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.catalog.OwedRows;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.KeyFacts;
@@ -170,6 +171,10 @@ final class KeepingEditor {
         return editor.order("the values of table '" + request.table() + "'", request.ticket(), draft -> {
             Keeping before = Keeping.of(catalog, tableOf(request).id());
             put(draft, before, change.apply(before));
+            String abandoned = OwedRows.abandoned(before.table()).name();
+            if (request.complete() && catalog.get(OwedRows.KIND, abandoned) != null) {
+                draft.remove(OwedRows.KIND, abandoned);
+            }
         });
     }
 

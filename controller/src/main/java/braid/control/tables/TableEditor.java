@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.catalog.OwedRows;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
@@ -212,6 +213,7 @@ final class TableEditor {
                             DeletedRecords.KIND,
                             ProgressTable.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
+            catalog.all(OwedRows.KIND, table.id() + "/").forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
             draft.put(
                     DroppedTables.KIND,
                     "",

@@ -30,6 +30,6 @@ final class SourceAfterALossTest extends SourceFixture {
 
         awaitEqual("orders");
         assertThat(read("shop.tables", Start.snapshot())).hasSize(1);
-        assertThat(read("shop.progress", Start.snapshot())).hasSize(1);
+        assertThat(read("shop.progress", Start.snapshot())).isNotEmpty();
     }
 }

@@ -1,5 +1,7 @@
 package braid.cli;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import braid.protocol.SourceProtocol.TableState;
 import java.util.LongSummaryStatistics;
 import java.util.HashSet;
@@ -133,6 +135,23 @@ final class SourceTruncationTest extends SourceFixture {
         assertThat(changes.stream().filter(Change::isDelete)).hasSize(ROWS);
         assertThat(changes.stream().filter(change -> !change.isDelete()).map(Change::stamp))
                 .anyMatch(stamp -> stamp > deletes.getMin() + third && stamp < deletes.getMax() - third);
+    }
+
+    @Test
+    void aSecondCopyOfManyPartitionsDeletesJustTheRowsThatAreGone() throws Exception {
+        sql("create table events (id int primary key) partition by hash (id);"
+                + IntStream.range(0, 30)
+                        .mapToObj("create table events_%d partition of events for values with (modulus 30, remainder %1$d);"::formatted)
+                        .collect(Collectors.joining())
+                + "insert into events select generate_series(1, 300)");
+        awaitEqual("events");
+        shell.run("source", "drop", "shop", "--force").succeeded();
+        sql("delete from events where id % 20 = 0");
+
+        add().succeeded();
+
+        awaitEqual("events");
+        assertThat(changes(EVENTS).stream().filter(Change::isDelete)).hasSize(15);
     }
 
     @Test

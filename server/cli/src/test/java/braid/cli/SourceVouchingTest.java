@@ -1,5 +1,8 @@
 package braid.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.sql.Statement;
+import java.sql.Connection;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +80,38 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(read(USERS, Start.snapshot())).hasSize(100);
         shell.run("source", "resume", "shop").succeeded();
         assertThat(rowsAfter(orders.get()).size()).isEqualTo(200_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatIsGivenUpHalfWayIsNoSnapshot(boolean isDropped) throws Exception {
+        sql("create table stock (id int primary key)");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        sql("create table users (id int primary key); insert into users values (1)");
+        try (Connection connection = postgres.connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("begin; insert into users values (2)"); // The table's copy waits for this.
+            shell.run("source", "resume", "shop").succeeded();
+            await("the copy", () -> status().progress().count(TableState.COPYING) == 1);
+            if (isDropped) {
+                shell.run("source", "drop", "shop", "--force").succeeded();
+            } else {
+                add("--replace", "--exclude", "public.users").succeeded();
+                await("the exclusion", () -> status().progress().tables().size() == 1);
+            }
+        }
+
+        assertThatThrownBy(() -> read(USERS, Start.snapshot())).hasMessageContaining("would be incomplete: its source");
+        if (isDropped) {
+            add().succeeded();
+            awaitEqual("users");
+        } else {
+            shell.run("table", "set", USERS, "--keep", "latest", "--complete").succeeded();
+            assertThat(read(USERS, Start.snapshot())).isEmpty();
+        }
     }
 
     @Test

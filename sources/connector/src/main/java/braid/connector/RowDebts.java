@@ -115,7 +115,7 @@ final class RowDebts {
             List<OwedRows> delivered =
                     paid.stream().filter(debt -> !missing.contains(debt)).toList();
             telling = saved.thenCompose(
-                    done -> registry.note(new Connector.TableNotes(List.of(), List.of(), delivered, missing)));
+                    done -> registry.note(Connector.TableNotes.ofPaid(delivered, missing)));
         }
     }
 

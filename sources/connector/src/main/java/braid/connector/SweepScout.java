@@ -1,5 +1,7 @@
 package braid.connector;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Finds out in the background whether a sweep has any row to delete. Most have none, and so need not hold up the live
  * changes. The answer stays true, since all later writes have later positions. A look ends with the client.
+ * The sweeps of a table's partitions that wait for their turn share one.
  */
 final class SweepScout {
     private record Look(String olderThan, CompletableFuture<Boolean> foundRows) {}
@@ -24,6 +27,7 @@ final class SweepScout {
     private final NamedWriter writer;
     private final String source;
     private final Executor thread;
+    private final Map<String, Scan> nextScans = new HashMap<>();
     private final Map<List<String>, Look> byTable = new HashMap<>();
 
     SweepScout(BraidClient client, NamedWriter writer, String source) {
@@ -43,7 +47,7 @@ final class SweepScout {
     boolean hasLooked(Sweep sweep, String target) {
         Look look = byTable.get(sweep.table());
         if (look == null || !look.olderThan.equals(sweep.olderThan())) {
-            look = new Look(sweep.olderThan(), lookFor(new StoredRows(source, target, sweep::takes)));
+            look = new Look(sweep.olderThan(), joinNextScan(sweep, target));
             byTable.put(sweep.table(), look);
         }
         return look.foundRows.isDone();
@@ -62,13 +66,52 @@ final class SweepScout {
                 && !look.foundRows.exceptionally(failure -> true).getNow(true);
     }
 
+    private synchronized CompletableFuture<Boolean> joinNextScan(Sweep sweep, String target) {
+        Scan scan = nextScans.computeIfAbsent(target, Scan::new);
+        scan.sweeps.put(sweep.table(), sweep);
+        scan.saved = writer.flush();
+        return scan.found.thenApply(found -> found.contains(sweep));
+    }
+
+    private synchronized void close(String target) {
+        nextScans.remove(target);
+    }
+
     private boolean exist(StoredRows rows) {
         AtomicBoolean found = new AtomicBoolean();
+        visit(rows, (key, row) -> found.set(true));
+        return found.get();
+    }
+
+    private void visit(StoredRows rows, StoredRows.Visitor onFound) {
         try {
-            rows.scan(client, (key, row) -> found.set(true));
+            rows.scan(client, onFound);
         } catch (InterruptedException e) {
             throw new CompletionException(e);
         }
-        return found.get();
+    }
+
+    /** It takes further sweeps until its turn comes, and then finds those that have a row. */
+    private final class Scan {
+        final Map<List<String>, Sweep> sweeps = new HashMap<>();
+        final CompletableFuture<Set<Sweep>> found;
+        CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
+
+        Scan(String target) {
+            found = CompletableFuture.supplyAsync(() -> run(target), thread);
+        }
+
+        private Set<Sweep> run(String target) {
+            close(target);
+            client.await(saved);
+            Set<Sweep> withRows = new HashSet<>();
+            visit(new StoredRows(source, target, row -> true), (key, row) -> {
+                Sweep sweep = sweeps.get(List.of(row.schema(), row.table()));
+                if (sweep != null && sweep.takes(row)) {
+                    withRows.add(sweep);
+                }
+            });
+            return withRows;
+        }
     }
 }

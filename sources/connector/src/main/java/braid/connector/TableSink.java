@@ -1,5 +1,6 @@
 package braid.connector;
 
+import braid.source.Connector.TableNotes;
 import java.util.stream.Collectors;
 import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
@@ -147,9 +148,7 @@ final class TableSink implements ChangeSink {
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
                 if (suspended.remove(change.table()) || beginsFirstCopy(change.definition())) {
-                    note(
-                            List.of(),
-                            List.of(targets.make(table, spec.partitions()).id()));
+                    note(TableNotes.ofUnfilled(idOf(table)));
                 }
                 targets.prepare(table, spec.partitions());
                 tell(change);
@@ -187,6 +186,13 @@ final class TableSink implements ChangeSink {
     }
 
     @Override
+    public void onExcluded(Table table) {
+        if (targets.identityOf(nameOf(table)) != 0) {
+            note(TableNotes.ofExcluded(idOf(nameOf(table))));
+        }
+    }
+
+    @Override
     public void onMarker(Position place) {
         marker = place;
         if (deletions.arePending()) {
@@ -203,7 +209,7 @@ final class TableSink implements ChangeSink {
     public CompletableFuture<?> save(Checkpoint checkpoint) {
         if (progressNotedUnder != clusterVersion()) {
             progressNotedUnder = clusterVersion();
-            note(List.of(progress.table().id()), List.of());
+            note(TableNotes.ofProgress(progress.table().id()));
         }
         latest = Optional.of(checkpoint);
         hasBegun = true;
@@ -256,7 +262,7 @@ final class TableSink implements ChangeSink {
                 .filter(declaredComplete::add)
                 .toList();
         for (String table : due) {
-            note(List.of(), List.of(targets.make(table, spec.partitions()).id()));
+            note(TableNotes.ofUnfilled(idOf(table)));
             client.await(client.admin().declareComplete(table));
         }
     }
@@ -310,8 +316,12 @@ final class TableSink implements ChangeSink {
         }
     }
 
-    private void note(List<Integer> progressTables, List<Integer> unfilled) {
-        client.await(registry.note(new Connector.TableNotes(progressTables, unfilled, List.of(), List.of())));
+    private void note(TableNotes notes) {
+        client.await(registry.note(notes));
+    }
+
+    private int idOf(String table) {
+        return targets.make(table, spec.partitions()).id();
     }
 
     private void tell(CapturedChange news) {

@@ -202,10 +202,8 @@ final class CapturedTables {
         Map<Boolean, List<Table>> byExclusion = Stream.concat(
                         tables.values().stream(), suspended.values().stream().map(Suspension::table))
                 .collect(Collectors.partitioningBy(survey::excludes));
-        for (Table table : requireNonNull(byExclusion.get(true))) {
-            suspend(table, table.id() + " is no longer among the source's tables. Its rows stay as they are.");
-        }
         List<Table> known = requireNonNull(byExclusion.get(false));
+        exclude(requireNonNull(byExclusion.get(true)), known);
         Review review = new Review(survey, tables, known, doubts, everSurveyed);
         Map<String, Table> nowCaptured = new HashMap<>(review.tooNew());
         Map<String, Suspension> nowSuspended = new HashMap<>();
@@ -272,6 +270,16 @@ final class CapturedTables {
         owed = beginning.isEmpty() ? null : output.owe(beginning, unheard);
         replace(nowCaptured, nowSuspended);
         return true;
+    }
+
+    private void exclude(List<Table> excluded, List<Table> others) throws SQLException, InterruptedException {
+        Set<List<String>> roots = new HashSet<>();
+        for (Table table : excluded) {
+            suspend(table, table.id() + " is no longer among the source's tables. Its rows stay as they are.");
+            if (roots.add(table.root()) && others.stream().map(Table::root).noneMatch(table.root()::equals)) {
+                output.onExcluded(table);
+            }
+        }
     }
 
     private Suspension suspend(Table table, String reason) throws SQLException, InterruptedException {

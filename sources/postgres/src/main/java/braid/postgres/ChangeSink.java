@@ -42,6 +42,9 @@ public interface ChangeSink {
     /** Has it go on with that for a moment. */
     default void sweepSome() throws InterruptedException {}
 
+    /** Says that the source's patterns now leave out a table and all other partitions of its root, also if their copy has not ended. */
+    default void onExcluded(Table table) {}
+
     /** Gives it the first place of the session's own marker, which is above all that any capture has handed over. */
     default void onMarker(Position place) {}
 

@@ -109,6 +109,10 @@ final class Output {
         return now;
     }
 
+    void onExcluded(Table table) {
+        sink.onExcluded(table);
+    }
+
     boolean isReadyToSweep(Table table, Position olderThan) {
         return sink.isReadyToSweep(table, olderThan);
     }
