@@ -1,5 +1,7 @@
 package braid.catalog;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -119,6 +121,22 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
     /** A recovery of another shard is of one that had the stream earlier or later. */
     private static long keptBy(Recovery recovery, int shard) {
         return recovery.concerns(shard) ? recovery.keptIn(shard) : recovery.stamp();
+    }
+
+    /** Returns the bases that losses have given to all of the feed's records, each with its {@link LossMargin.Renumbered#soundUntilMillis}. */
+    public NavigableMap<Long, Long> renumberings(Catalog catalog, Feed feed) {
+        NavigableMap<Long, Long> found = new TreeMap<>();
+        if (bases.isEmpty() || !feed.isPinned()) {
+            return found;
+        }
+        List<Long> jumps = recoveries.stream().map(Recovery::jump).toList();
+        for (Schema.Forced forced : catalog.all(Schema.RECOVERY, "")) {
+            int era = jumps.indexOf(forced.recovery().jump());
+            forced.renumbered().stream()
+                    .filter(each -> era >= 0 && each.table() == feed.id())
+                    .forEach(each -> found.put(bases.get(era), each.soundUntilMillis()));
+        }
+        return found;
     }
 
     /** Returns the base of the changes that are saved from now on. */

@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import braid.wire.Since;
 import braid.config.NodeConfig;
 import braid.host.Heap;
 import braid.model.ClusterSettings;
@@ -317,6 +318,7 @@ public final class Schema {
      *
      * @param keepsAll whether release 0.6.0 took a second survivor for proof that nothing was lost
      * @param ofChanges the recovery {@linkplain Catalog.Recovery#ofChanges as it bears on changes}, or null if that is the same
+     * @param renumbered holds for all recoveries with the same jump, and the first of them has it
      */
     public record Forced(
             int number,
@@ -325,20 +327,24 @@ public final class Schema {
             List<Integer> missing,
             long ticket,
             boolean keepsAll,
-            Catalog.@Nullable Recovery ofChanges) {
+            Catalog.@Nullable Recovery ofChanges, @Since(9) List<LossMargin.Renumbered> renumbered) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
-            this(number, recovery, survivor, missing, ticket, false, null);
+            this(number, recovery, survivor, missing, ticket, false, null, List.of());
         }
 
         public Forced numbered(int other) {
-            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges);
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges, renumbered);
+        }
+
+        public Forced renumbering(List<LossMargin.Renumbered> tables) {
+            return new Forced(number, recovery, survivor, missing, ticket, keepsAll, ofChanges, tables);
         }
 
         /** Notes how the recovery bears on changes. That follows from the map of this moment, and must not change with it. */
         public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
             Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
             return new Forced(
-                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed);
+                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed, renumbered);
         }
     }
 

@@ -258,6 +258,7 @@ final class Rewriter {
                 folder.disk(),
                 claim.name,
                 holds.pointsOf(claim.values),
+                claim.values.replacedRows(context.catalog(), claim.name.claim()),
                 isOldest,
                 claim.values.horizon(context.catalog()),
                 claim.values.shard().erased());

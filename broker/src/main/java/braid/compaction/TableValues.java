@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import braid.latest.ReplacedRows;
+import braid.catalog.LossMargin;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -323,6 +325,12 @@ public record TableValues(Shard shard, int table) {
                 expire(catalog) ? Math.max(lapsed, byAge.valuesThrough()) : lapsed,
                 true,
                 isInDoubt ? 0 : Keeping.of(catalog, table).bytesInForce());
+    }
+
+    /** Returns what a rewrite that begins at a stamp keeps for the topic's {@link LossMargin}. */
+    ReplacedRows replacedRows(Catalog catalog, long now) {
+        long margin = Stamps.ofMillis(LossMargin.millisOf(catalog, table));
+        return margin == 0 ? ReplacedRows.NONE : new ReplacedRows(trimmedThrough(), now - margin, margin / (LossMargin.PARTS - 1));
     }
 
     /** Returns the stamp at or below which the log has trimmed the table. */

@@ -17,14 +17,18 @@ import java.util.List;
  * <p>A shard that loses changes after it has ended leaves a {@link Gap}, since its successors still count those. Offsets follow the
  * counts, and skip it. Positions stay dense: those before a gap are raised by its size, so none changes when retention passes it.
  *
+ * <p>A loss that may have hidden keys of a compacted topic from its consumers <em>renumbers</em> the kept records too. Their old offsets
+ * still have positions, but no consumer may fetch at one.
+ *
  * @param recoveries how many forced recoveries the cluster had had
  * @param first what the first era adds to a position
  * @param eras the count at which each later era begins
  * @param bases what each of those adds. The recoveries of one command share theirs.
  * @param deletedBelow if a recovery has given new offsets to records that DeleteRecords had removed, the offset after them, or else 0
+ * @param renumbered those of the bases that apply to the earlier positions too, rising
  */
 public record Numbering(
-        int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow) {
+        int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow, List<Long> renumbered) {
     /** The counts from one up to another, which no change has. */
     public record Gap(long from, long to) {}
 
@@ -32,7 +36,7 @@ public record Numbering(
     private static final long COUNTED_BACK = LEAST_JUMP / 10_000;
 
     public Numbering(int recoveries, long first, List<Long> eras, List<Long> bases) {
-        this(recoveries, first, eras, bases, List.of(), 0);
+        this(recoveries, first, eras, bases, List.of(), 0, List.of());
     }
 
     /** Returns the position after so many changes, of which the gaps' are lost. */
@@ -60,11 +64,11 @@ public record Numbering(
                 answer.eras(),
                 answer.bases(),
                 answer.gaps(),
-                answer.deletedBelow());
+                answer.deletedBelow(), answer.renumbered());
     }
 
     public Numbering withDeletedBelow(long offset) {
-        return new Numbering(recoveries, first, eras, bases, gaps, offset);
+        return new Numbering(recoveries, first, eras, bases, gaps, offset, renumbered);
     }
 
     /** Returns the offset of the change that follows a position. */
@@ -74,7 +78,7 @@ public record Numbering(
         while (era > 0 && eras.get(era - 1) > count) {
             era--;
         }
-        return baseOf(era) + count;
+        return Math.max(baseOf(era), leastBase()) + count;
     }
 
     /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
@@ -99,8 +103,9 @@ public record Numbering(
             if (position > kept) {
                 throw unsafe(offset, kept == Offset.NONE ? kept : positionAt(kept, gaps));
             }
-            if (position >= Math.max(0, start - COUNTED_BACK) && start <= kept) {
-                return positionAt(Math.max(position, start), gaps);
+            long lowest = renumbered.contains(baseOf(era)) ? 0 : start;
+            if (position >= Math.max(0, lowest - COUNTED_BACK) && lowest <= kept) {
+                return positionAt(Math.max(position, lowest), gaps);
             }
             kept = Math.min(kept, start);
             start = Long.MAX_VALUE;
@@ -108,8 +113,17 @@ public record Numbering(
         throw unsafe(offset, Offset.NONE);
     }
 
-    /** Returns how many positions have lower offsets than one, even if that lies in a gap. */
+    /** Returns whether a consumer with an offset had passed records which have other offsets now. Throws if it is unsafe. */
+    public boolean isOutdated(long offset) {
+        return offset < leastBase() && positionOf(offset) > positionAt(0, gaps);
+    }
+
+    /** Returns how many positions had lower offsets than one when that was given out, even if it lies in a gap. */
     public long positionsBelow(long offset) {
+        if (offset > 0 && offset < leastBase()) {
+            return new Numbering(recoveries, first, eras, bases, gaps, 0, renumbered.subList(0, renumbered.size() - 1))
+                    .positionsBelow(offset);
+        }
         long low = positionAt(0, gaps);
         long high = positionAt(offset, gaps);
         while (low < high) {
@@ -125,7 +139,7 @@ public record Numbering(
 
     /** Returns how many positions are deleted, given the offset that the catalog has for that. */
     public long positionsDeleted(long recordedOffset) {
-        return positionsBelow(Math.max(recordedOffset, deletedBelow));
+        return Math.max(positionsBelow(recordedOffset), positionsBelow(deletedBelow));
     }
 
     /** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
@@ -145,6 +159,10 @@ public record Numbering(
     /** A record batch cannot span the jump before an era, nor a gap. */
     public boolean beginsEra(long position) {
         return !(eras.isEmpty() && gaps.isEmpty()) && offsetAfter(position) != offsetAfter(position - 1) + 1;
+    }
+
+    private long leastBase() {
+        return renumbered.isEmpty() ? 0 : renumbered.get(renumbered.size() - 1);
     }
 
     private long baseOf(int era) {

@@ -13,13 +13,14 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one file, step by step, of the rows that are still needed: each key's last, and those that a snapshot may read. */
+/** Makes one file, step by step, of the rows that are still needed: each key's last, and those that a snapshot or a consumer may read. */
 public final class Rewrite {
     private static final int BYTES_A_STEP = 4 << 20;
     private static final int BYTES_A_ROW = 32;
 
     private final ResolvedRows rows;
     private final SnapshotPoints points;
+    private final ReplacedRows replaced;
     private final boolean isOldest;
     private final Horizon horizon;
     private final ErasedKeys erased;
@@ -47,11 +48,12 @@ public final class Rewrite {
             Disk disk,
             ValueFile.Name name,
             SnapshotPoints points,
+            ReplacedRows replaced,
             boolean isOldest,
             Horizon horizon,
             ErasedKeys erased) {
         public Target(Disk disk, ValueFile.Name name, SnapshotPoints points, boolean isOldest) {
-            this(disk, name, points, isOldest, Horizon.OF_SNAPSHOTS, ErasedKeys.NONE);
+            this(disk, name, points, ReplacedRows.NONE, isOldest, Horizon.OF_SNAPSHOTS, ErasedKeys.NONE);
         }
     }
 
@@ -59,6 +61,7 @@ public final class Rewrite {
         this.sizes = sizes;
         this.rows = new ResolvedRows(sources, table, 0, 0, PartitionIds.END);
         this.points = target.points;
+        this.replaced = target.replaced;
         this.isOldest = target.isOldest;
         this.horizon = target.horizon;
         this.erased = target.erased;
@@ -96,6 +99,8 @@ public final class Rewrite {
                 note(row, givenUp.expired);
             } else if (isNeeded(row, until)) {
                 writer.addInTurn(row, until, Delete.HIDES_VALUES);
+            } else if (replaced.include(row.stamp, until)) {
+                writer.addInTurn(row, until, Delete.REPLACED);
             } else if (row.isDelete && until == Rows.NEVER) {
                 onTombstone(row);
             }

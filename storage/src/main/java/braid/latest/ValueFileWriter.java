@@ -41,7 +41,9 @@ final class ValueFileWriter {
         /** Only Kafka's consumers need it. */
         TOMBSTONE,
         /** It stays until its partition has a later row. */
-        LAST_ROW
+        LAST_ROW,
+        /** It is one of the {@link ReplacedRows}, and stays until its replacement is trimmed. */
+        REPLACED
     }
 
     private record Indexed(long partitionBefore, long sequenceBefore, long offset) {}

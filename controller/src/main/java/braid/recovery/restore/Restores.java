@@ -1,5 +1,6 @@
 package braid.recovery.restore;
 
+import braid.catalog.LossMargin;
 import static braid.protocol.Arguments.require;
 
 import braid.catalog.Catalog;
@@ -315,6 +316,7 @@ public final class Restores {
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket)
+.renumbering(LossMargin.exceededBy(List.of(restore), catalog, context.config().tuning().moves().areOn()))
                             .amid(
                                     catalog.shardMap(),
                                     shard -> !(starts.containsKey(shard)

@@ -50,11 +50,11 @@ public final class KafkaErrors {
     }
 
     /**
-     * MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. The consumer
-     * with which Kafka Streams restores a store never resets by itself: Streams empties the store, and begins anew.
+     * MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. The consumers
+     * with which Kafka Streams fills its stores never reset by themselves: Streams empties the store, and begins anew.
      */
     public static Errors ofFetching(BraidException why, Call<?> call) {
-        if (why.code() == ErrorCode.CURSOR_EXPIRED && call.isFromJava() && call.restoresAStore()) {
+        if (why.code() == ErrorCode.CURSOR_EXPIRED && call.isFromJava() && (call.restoresAStore() || call.readsAGlobalStore())) {
             return Errors.OFFSET_OUT_OF_RANGE;
         }
         Errors error = ofReading(why);

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.catalog.OffsetBases;
+import braid.catalog.LossMargin;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.EmptyStart;
@@ -248,6 +250,21 @@ public final class FrontendContext {
                 ? CompletableFuture.completedFuture(false)
                 : now().thenApply(now ->
                         now - millis >= rules.tombstoneMillis() || Stamps.toMillis(keeping.changed()) >= millis);
+    }
+
+    /**
+     * Gives nothing unless a loss has {@linkplain LossMargin renumbered} a partition since it had an offset, and then the millisecond by
+     * which a consumer must have reached that to go on from it.
+     */
+    public CompletableFuture<Optional<Long>> soundUntil(Feed feed, int partition, long offset) {
+        if (recoveries == 0 || !feed.isPinned()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        Catalog catalog = shared.node.context().catalog();
+        return CompletableFuture.supplyAsync(
+                        () -> OffsetBases.of(catalog, feed, partition).renumberings(catalog, feed).tailMap(offset, false).values().stream().min(Long::compare),
+                        shared.node.context().loop())
+                .whenCompleteAsync((found, failure) -> {}, loop);
     }
 
     /** See {@link EmptyStart#requireNoneIn}. The answer comes on the loop. */

@@ -59,11 +59,17 @@ public final class SimKafkaClient {
     private int correlation;
     private long timeoutMicros = REQUEST_TIMEOUT_MICROS;
     private String software = "";
+    private String clientId;
     private boolean avoidsDeadNodes;
 
     public SimKafkaClient(SimCluster cluster, SimHost host) {
         this.cluster = cluster;
         this.host = host;
+        this.clientId = host.name();
+    }
+
+    public void nameItself(String id) {
+        clientId = id;
     }
 
     /** Has each new connection begin with the name of the client's software. */
@@ -167,7 +173,7 @@ public final class SimKafkaClient {
 
     private CompletableFuture<ApiMessage> send(String address, ApiMessage request, int version) {
         RequestHeader header =
-                new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, host.name(), ++correlation);
+                new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, ++correlation);
         return wires.computeIfAbsent(address, Wire::new).send(header, request);
     }
 

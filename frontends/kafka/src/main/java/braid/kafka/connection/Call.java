@@ -1,5 +1,6 @@
 package braid.kafka.connection;
 
+import java.util.stream.Stream;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.kafka.Broker;
@@ -147,6 +148,16 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
     /** Whether this is the consumer with which Kafka Streams reads its changelogs. */
     public boolean restoresAStore() {
         return head.clientId().endsWith("-restore-consumer");
+    }
+
+    /** Whether this is the consumer with which Kafka Streams reads its global stores. */
+    public boolean readsAGlobalStore() {
+        return head.clientId().endsWith("-global-consumer");
+    }
+
+    /** Whether this is one of the consumers with which a worker of Kafka Connect follows its own three topics. */
+    public boolean readsConnectsState() {
+        return isFromJava() && Stream.of("-configs", "-offsets", "-statuses").anyMatch(head.clientId()::endsWith);
     }
 
     public short version() {

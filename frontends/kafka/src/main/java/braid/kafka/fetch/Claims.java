@@ -1,5 +1,6 @@
 package braid.kafka.fetch;
 
+import braid.kafka.group.RenumberedTopics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -49,6 +50,17 @@ public final class Claims {
             return !numbering.eras().isEmpty() && numbering.offsetAt(numbering.positionOf(offset)) == 0;
         }
 
+        /** Returns the offset from which a fetch is served, or throws. Connect would ask again for ever, and repeats do it no harm. */
+        long servedFrom(Call<?> call, long offset) {
+            if (!numbering.isOutdated(offset)) {
+                return offset;
+            }
+            if (!call.readsConnectsState()) {
+                throw RenumberedTopics.refusalOf(offset);
+            }
+            return 0;
+        }
+
         public boolean hasGapAfter(long offset) {
             List<Long> bases = numbering.bases();
             return !bases.isEmpty() && offset < bases.get(bases.size() - 1);
@@ -88,8 +100,9 @@ public final class Claims {
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         return claim(call, name, offset).thenCompose(claim -> {
-            RecordDeletion.requireKept(call.broker(), claim, offset);
-            return claim.isBeginningAfterALoss(offset) && call.context().isCompacted(claim.feed)
+            long from = claim.servedFrom(call, offset);
+            RecordDeletion.requireKept(call.broker(), claim, from);
+            return claim.isBeginningAfterALoss(from) && call.context().isCompacted(claim.feed)
                     ? call.context()
                             .requireNoEmptyStart(claim.feed, claim.stream)
                             .thenCompose(none -> gate.admit(call.loop(), claim, offset))

@@ -30,9 +30,8 @@ public final class StateInTopics {
      * a {@code cleanup.policy} means it to be trimmed, as Streams does for the changelogs of a join.
      */
     static CompletableFuture<Void> requireNoneIn(Feed topic, Call<?> call) {
-        String clientId = call.head().clientId();
         boolean restores = call.restoresAStore()
-                || clientId.endsWith("-global-consumer")
+                || call.readsAGlobalStore()
                 || (topic.name().startsWith("mm2-offsets.")
                         && MIRROR_MAKERS.matcher(topic.name()).matches());
         if (!restores) {

@@ -31,14 +31,14 @@ final class TimeSearch {
     private final ListOffsetsPartitionResponse greatest = new ListOffsetsPartitionResponse();
     private final Numbering numbering;
     private final long millis;
-    private final long deletedBelow;
+    private final long firstUndeleted;
     private final Goal goal;
     private long position;
 
     private TimeSearch(Offset start, long deletedBelow, Goal goal, long millis) {
         this.goal = goal;
-        this.deletedBelow = Math.max(deletedBelow, start.deletedBelow());
         this.numbering = Numbering.of(start);
+        this.firstUndeleted = numbering.positionsDeleted(deletedBelow);
         this.position = start.changes();
         this.millis = millis;
     }
@@ -171,7 +171,7 @@ final class TimeSearch {
                             consider(timestamp);
                         } else if (timestamp >= millis
                                 && timestamp > greatest.timestamp()
-                                && numbering.offsetAfter(position) >= deletedBelow) {
+                                && position >= firstUndeleted) {
                             greatest.setOffset(numbering.offsetAfter(position)).setTimestamp(timestamp);
                         }
                     }
@@ -218,7 +218,7 @@ final class TimeSearch {
     }
 
     private void consider(long timestamp) {
-        boolean isDeleted = numbering.offsetAfter(position) < deletedBelow;
+        boolean isDeleted = position < firstUndeleted;
         if (timestamp >= millis && isDeleted && goal == Goal.TIMESTAMP) {
             found.completeExceptionally(
                     new BraidException(

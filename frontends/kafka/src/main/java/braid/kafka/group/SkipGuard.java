@@ -100,7 +100,7 @@ public final class SkipGuard {
                         () -> caller.offset(feed, stored.stream(), Goal.PAST_FORGOTTEN, stored.reachedAt()),
                         Outages::refusal)
                 .thenApply(past -> {
-                    if (past.changes() > 0 && offset <= Numbering.of(past).offsetAfter(past.changes() - 1)) {
+                    if (past.changes() > 0 && Numbering.of(past).positionOf(offset) < past.changes()) {
                         throw new BraidException(
                                 ErrorCode.CURSOR_EXPIRED,
                                 "A tombstone after offset %d has been removed since the group got there, so its copy may have a deleted key. Empty the copy, and read from the beginning."

@@ -2,41 +2,50 @@ package braid.simulation.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.config.NodeConfig.Policy;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.TopicAdminProtocol.DeleteRecords;
+import braid.protocol.TopicAdminProtocol.NewStart;
 import braid.simulation.ExpectedToFail;
+import braid.simulation.ForcedRecovery;
+import braid.testing.SimDisk;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.api.BeforeEach;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A restore takes away the record that had replaced a compacted topic's first, which is then its key's latest again. */
+/** A loss takes away the record that had replaced a compacted topic's first, which is then its key's latest again. */
 final class CompactedRestoreTest extends TopicStory {
-    @BeforeEach
-    void restoreFromBeforeTheCompaction() {
-        startCluster();
-        create("cleanup.policy=compact");
-        write("a=1", "b=1", "c=1");
-        var copies = backUp();
-        write("a=2");
-        pass(4 * PAST_HISTORY);
-        assertThat(readFromTheBeginning()).isEqualTo(all(1, 2, 3));
-        restore(copies, Duration.ZERO);
-        world.await(cluster.operator.admin().acceptNewGroups());
-        pass(1);
-        kafka.close();
+    private static final Fetched REFUSED = new Fetched(List.of(), Errors.TOPIC_AUTHORIZATION_FAILED);
+    private static final int LONG_HISTORY_SECONDS = 120;
+
+    enum Loss {
+        RESTORE,
+        RECOVERY
     }
 
-    /** It had got the record at 1, and none of the key a. */
-    @ExpectedToFail
-    void aConsumerThatWasLoadingTheTopicGetsTheKeyOrAnError() {
-        Fetched rest = readFrom(2);
+    private Loss loss = Loss.RESTORE;
+    private List<SimDisk.Image> copies = List.of();
 
-        assertThat(rest.error() != Errors.NONE || rest.offsets().size() > 1)
-                .as(ExpectedToFail.SYMPTOM)
-                .isTrue();
+    /** It had got the record at 1, or also that at 2, and none of the key a. */
+    @ParameterizedTest
+    @EnumSource
+    void aConsumerThatWasLoadingTheTopicGetsTheKeyOrAnError(Loss loss) {
+        loseAnOldReplacement(loss);
+
+        assertThat(readFrom(2)).isEqualTo(REFUSED);
+        assertThat(readFrom(3)).isEqualTo(REFUSED);
+        assertThat(readFrom(0).offsets()).hasSize(3);
     }
 
-    @Test
-    void aConsumerThatBeginsAfterTheRestoreCanStopAndResumeAnywhere() {
+    @ParameterizedTest
+    @EnumSource
+    void aConsumerThatBeginsAfterTheLossCanStopAndResumeAnywhere(Loss loss) {
+        loseAnOldReplacement(loss);
         var offsets = readFromTheBeginning().offsets();
         assertThat(offsets).hasSize(3);
         kafka.close();
@@ -44,10 +53,174 @@ final class CompactedRestoreTest extends TopicStory {
         assertThat(readFrom(offsets.get(2))).isEqualTo(all(offsets.get(2)));
     }
 
-    @Test
-    void aConsumerThatHadReadToTheBackupsEndGoesOn() {
+    @ParameterizedTest
+    @EnumSource
+    void aLossWithinTheMarginHidesNoKeyAndChangesNoOffset(Loss loss) {
+        startWithCompactedRecords(keeping(Duration.ofSeconds(LONG_HISTORY_SECONDS)), "a=1", "b=1", "c=1");
+        beginToLose(loss);
+        replaceUntilTheFilesAreMerged("a");
+
+        assertThat(readFromTheBeginning().offsets()).startsWith(0L, 1L, 2L);
+        lose();
         write("d=1");
 
+        assertThat(readFrom(2).offsets()).hasSize(2).startsWith(2L);
         assertThat(readFrom(3).offsets()).hasSize(1);
+    }
+
+    @Test
+    void aTombstoneIsReadUntilItsReplacementIsOldAndThenGoes() {
+        startWithCompactedRecords(keeping(Duration.ofSeconds(LONG_HISTORY_SECONDS)), "a=1", "a", "b=1");
+        replaceUntilTheFilesAreMerged("a");
+        assertThat(readFrom(1).offsets()).startsWith(1L, 2L);
+
+        pass(2 * LONG_HISTORY_SECONDS);
+
+        assertThat(readFrom(1).offsets()).hasSize(2).startsWith(2L);
+    }
+
+    @Test
+    void aSizeLimitLeavesNoMargin() {
+        startCluster(new Policy(Duration.ofDays(1), 1 << 30, Policy.DEFAULT.replaceAfter()));
+        create("cleanup.policy=compact");
+        write("a=1", "b=1");
+        beginToLose(Loss.RESTORE);
+        lose();
+
+        assertThat(readFrom(1)).isEqualTo(REFUSED);
+    }
+
+    /** The restored cluster is the same as if the setting had stayed. */
+    @ExpectedToFail
+    void aConsumerIsToldThoughOnlyTheLostHistoryHadAShortRetention() {
+        startCluster(keeping(Duration.ofDays(1)));
+        create("cleanup.policy=compact");
+        write("a=1", "b=1", "c=1");
+        beginToLose(Loss.RESTORE);
+        alter("max.compaction.lag.ms=4000");
+        write("a=2");
+        pass(4 * PAST_HISTORY);
+        assertThat(readFromTheBeginning()).isEqualTo(all(1, 2, 3));
+        lose();
+
+        assertThat(readFrom(2)).as(ExpectedToFail.SYMPTOM).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void streamsIsToldToEmptyItsStoresAndConnectGetsAllRecordsAgain() {
+        loseAnOldReplacement(Loss.RESTORE);
+        Fetched whole = readFromTheBeginning();
+
+        for (String id : List.of("shop-restore-consumer", "shop-global-consumer")) {
+            kafka.nameItself(id);
+            assertThat(fetch(3).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        }
+        kafka.nameItself("connect-cluster-configs");
+        assertThat(readFrom(3)).isEqualTo(whole);
+    }
+
+    @Test
+    void offsetsStayWhenTheCompactionEndsAndAreGivenAnewAtTheNextLoss() {
+        loseAnOldReplacement(Loss.RESTORE);
+        write("d=1");
+        var first = readFromTheBeginning().offsets();
+        long end = seek(ListOffsetsRequest.LATEST_TIMESTAMP).offset();
+        beginToLose(Loss.RESTORE);
+        pass(PAST_HISTORY);
+        lose();
+
+        var second = readFromTheBeginning().offsets();
+        assertThat(second).hasSize(4).allMatch(offset -> offset > end + KafkaProtocol.LEAST_JUMP / 2);
+        assertThat(readFrom(first.get(1))).isEqualTo(REFUSED);
+        assertThat(readFrom(end)).isEqualTo(REFUSED);
+
+        alter("cleanup.policy=delete", "retention.ms=-1");
+        assertThat(readFromTheBeginning().offsets()).isEqualTo(second);
+    }
+
+    @Test
+    void deletedRecordsStayDeletedUnderTheirNewOffsets() {
+        startCluster();
+        create("cleanup.policy=compact,delete", "retention.ms=3600000", "max.compaction.lag.ms=4000");
+        write("a=1", "b=1", "c=1");
+        deleteBelow(1);
+        beginToLose(Loss.RESTORE);
+        pass(PAST_HISTORY);
+        lose();
+
+        var offsets = readFromTheBeginning().offsets();
+        assertThat(offsets).hasSize(2).allMatch(offset -> offset > KafkaProtocol.LEAST_JUMP);
+        assertThat(seek(0).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        deleteBelow(offsets.get(1));
+        assertThat(readFromTheBeginning()).isEqualTo(all(offsets.get(1)));
+    }
+
+    @Test
+    void aTopicThatIsCompactedOnlyAfterALossKeepsItsOffsets() {
+        startCluster();
+        create("retention.ms=-1");
+        write("a=1", "b=1");
+        beginToLose(Loss.RESTORE);
+        lose();
+
+        alter("cleanup.policy=compact");
+
+        assertThat(readFrom(1)).isEqualTo(all(1));
+    }
+
+    private void deleteBelow(long offset) {
+        long identity = world.await(cluster.operator.describe(TOPIC)).identity();
+        world.await(cluster.operator.call(new DeleteRecords(TOPIC, identity, List.of(new NewStart(0, offset)))));
+        pass(1);
+    }
+
+    private void startWithCompactedRecords(Policy policy, String... records) {
+        startCluster(policy);
+        create("cleanup.policy=compact");
+        write(records);
+        pass(2 * LONG_HISTORY_SECONDS);
+    }
+
+    private void replaceUntilTheFilesAreMerged(String key) {
+        IntStream.range(0, 40).forEach(n -> write(key + "=" + Integer.toString(n).repeat(2_000)));
+        pass(5);
+    }
+
+    private void loseAnOldReplacement(Loss how) {
+        startCluster();
+        create("cleanup.policy=compact");
+        write("a=1", "b=1", "c=1");
+        pass(1);
+        beginToLose(how);
+        write("a=2");
+        pass(4 * PAST_HISTORY);
+        assertThat(readFromTheBeginning()).isEqualTo(all(1, 2, 3));
+        lose();
+    }
+
+    private void beginToLose(Loss how) {
+        loss = how;
+        copies = backUp();
+        if (loss == Loss.RECOVERY) {
+            node(0).host.kill();
+            pass(3);
+            entry = 1;
+        }
+    }
+
+    private void lose() {
+        if (loss == Loss.RESTORE) {
+            restore(copies, Duration.ZERO);
+        } else {
+            List.of(node(1), node(2)).forEach(node -> node.host.kill());
+            node(0).restart();
+            pass(5);
+            world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+            List.of(node(1), node(2)).forEach(node -> node.restart());
+            awaitHealth();
+        }
+        world.await(cluster.operator.admin().acceptNewGroups());
+        pass(1);
+        kafka.close();
     }
 }

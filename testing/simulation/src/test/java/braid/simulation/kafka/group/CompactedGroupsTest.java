@@ -1,5 +1,6 @@
 package braid.simulation.kafka.group;
 
+import braid.protocol.KafkaProtocol;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +112,26 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
     }
 
+    @Test
+    void aGroupThatABackupRestoresResumesAtItsRecordsNewOffset() {
+        restoreAGroupAt(1);
+        join(PRICES);
+
+        assertThat(starts(PRICES).get(0)).isGreaterThan(KafkaProtocol.LEAST_JUMP);
+        assertThat(starts(PRICES).get(0) % KafkaProtocol.SHIFT_STEP).isEqualTo(1);
+    }
+
+    @Test
+    void anOldOffsetThatWasReachedTooLateIsRefusedToMembersAndShownToTools() {
+        restoreAGroupAt(1);
+
+        commit(PRICES, "", 2, 0);
+
+        assertThat(starts(PRICES)).containsExactly(2L, 0L);
+        join(PRICES);
+        assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
+    }
+
     @ExpectedToFail
     void aConsumerWithoutAGroupIsToldOfATombstoneThatItHasMissed() {
         startWith(new CompactionRules(0, FOR_EVER));
@@ -128,6 +149,19 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         assertThat(answer.responses().get(0).partitions().get(0).errorCode())
                 .as(ExpectedToFail.SYMPTOM)
                 .isNotZero();
+    }
+
+    private void restoreAGroupAt(long offset) {
+        startWith(new CompactionRules(FOR_EVER, FOR_EVER));
+        write("a=1", "b=1", "c=1");
+        pass(PAST_HISTORY);
+        commit(PRICES, "", offset, 0);
+        var copies = backUp();
+        pass(PAST_HISTORY);
+        restore(copies, Duration.ZERO);
+        world.await(cluster.operator.groups().resume(group));
+        pass(3);
+        connectAsJava();
     }
 
     private List<Errors> errors() {

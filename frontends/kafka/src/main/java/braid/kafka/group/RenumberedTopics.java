@@ -1,0 +1,59 @@
+package braid.kafka.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.kafka.Outages;
+import braid.kafka.admin.Topics;
+import braid.kafka.connection.Call;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The offsets from before a loss that has renumbered a compacted topic. A fetch refuses them all, since it cannot tell what its consumer was
+ * spared. A commit has a date, so a group that was at its offset early enough gets that record's new one.
+ */
+public final class RenumberedTopics {
+    private RenumberedTopics() {}
+
+    public static BraidException refusalOf(long offset) {
+        return new BraidException(
+                ErrorCode.CURSOR_EXPIRED,
+                ("Offset %d is from before a forced recovery or a restore. The topic is compacted, so this reader may have been spared"
+                                + " records whose replacements are lost. Empty your copy, and read from the beginning.")
+                        .formatted(offset));
+    }
+
+    /** Returns the offset to give out for a stored one. A consumer is refused at once, since Kafka Streams fills stores up to it before it fetches. */
+    static CompletableFuture<Long> resume(
+            Call<?> call, Feed feed, @Nullable KafkaOffset stored, long offset, boolean isConsumer) {
+        if (stored == null || offset <= 0 || stored.stream() >= Topics.partitionsOf(feed)) {
+            return completedFuture(offset);
+        }
+        return call.context().soundUntil(feed, stored.stream(), offset).thenCompose(until -> {
+            boolean isSound = until.filter(millis -> stored.reachedAt() <= millis).isPresent();
+            if (until.isEmpty() || !(isSound || isConsumer)) {
+                return completedFuture(offset);
+            }
+            return call.caller()
+                    .outages
+                    .either(feed, stored.stream(), () -> call.caller().offset(feed, stored.stream(), Goal.RECENT, 0), Outages::refusal)
+                    .thenApply(Numbering::of)
+                    .thenApply(now -> {
+                        if (!isSound && now.isOutdated(offset)) {
+                            throw refusalOf(offset);
+                        }
+                        return now.offsetAt(now.positionOf(offset));
+                    })
+                    .exceptionallyCompose(failure -> !isConsumer && Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                            ? completedFuture(offset)
+                            : CompletableFuture.failedFuture(failure));
+        });
+    }
+}
