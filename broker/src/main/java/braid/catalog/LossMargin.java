@@ -62,7 +62,7 @@ public final class LossMargin {
                 .filter(each -> each.compaction() != null)
                 .map(Keeping::table)
                 .map(table -> new Renumbered(
-                        table, from + (mayMove || changedAt(catalog, table) > from ? 0 : millisOf(catalog, table))))
+                        table, from + (mayMove || hasChanged(catalog, table, from, now) ? 0 : millisOf(catalog, table))))
                 .filter(each -> clocksWentBack || each.soundUntilMillis <= Math.max(now, from))
                 .toList();
     }
@@ -76,12 +76,10 @@ public final class LossMargin {
                 .orElseGet(() -> catalog.dates().millisOf(loss.stamp()));
     }
 
-    /** Returns since when the margin has been what it is now. */
-    private static long changedAt(CatalogCopy catalog, int table) {
-        return catalog.dates()
-                .millisOf(Stream.of(Schema.SETTINGS.key(""), RetentionRules.OF_TABLE.key(table))
-                        .mapToLong(key -> catalog.factAt(key).stamp())
-                        .max()
-                        .orElseThrow());
+    /** Returns whether the margin may have been another at some time. A recovery of the catalog dates all its facts ahead, which says nothing. */
+    private static boolean hasChanged(CatalogCopy catalog, int table, long fromMillis, long toMillis) {
+        return Stream.of(Schema.SETTINGS.key(""), RetentionRules.OF_TABLE.key(table))
+                .mapToLong(key -> catalog.dates().millisOf(catalog.factAt(key).stamp()))
+                .anyMatch(millis -> millis > fromMillis && millis <= toMillis);
     }
 }

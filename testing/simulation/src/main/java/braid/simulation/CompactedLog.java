@@ -104,8 +104,12 @@ public final class CompactedLog {
         return eras.stream().anyMatch(era -> {
             CompactionRules rules = era.rules;
             long inValues = era.ageOf(entry, nowMillis) - leastHistoryMillis();
-            if (rules == null || lastOffsets.getOrDefault(entry.key, 0) > offset) {
-                return rules != null && inValues >= 0;
+            if (rules == null) {
+                // A table that keeps its values only for snapshots gives up a delete with its history.
+                return entry.value == null && heldSince == null && eras.subList(eras.indexOf(era), eras.size()).stream().anyMatch(later -> later.rules != null) && era.mayRemove(entry, nowMillis);
+            }
+            if (lastOffsets.getOrDefault(entry.key, 0) > offset) {
+                return inValues >= 0;
             }
             return entry.value == null
                     && inValues >= rules.tombstoneMillis()

@@ -56,7 +56,9 @@ final class CompactedRestoreTest extends TopicStory {
     @ParameterizedTest
     @EnumSource
     void aLossWithinTheMarginHidesNoKeyAndChangesNoOffset(Loss loss) {
-        startWithCompactedRecords(keeping(Duration.ofSeconds(LONG_HISTORY_SECONDS)), "a=1", "b=1", "c=1");
+        startWithCompactedRecords(keeping(Duration.ofSeconds(LONG_HISTORY_SECONDS)), "a=1");
+        write("b=1", "c=1");
+        pass(1);
         beginToLose(loss);
         replaceUntilTheFilesAreMerged("a");
 
@@ -64,8 +66,8 @@ final class CompactedRestoreTest extends TopicStory {
         lose();
         write("d=1");
 
-        assertThat(readFrom(2).offsets()).hasSize(2).startsWith(2L);
-        assertThat(readFrom(3).offsets()).hasSize(1);
+        assertThat(readFrom(1).offsets()).hasSize(3).startsWith(1L);
+        assertThat(readFrom(2).offsets()).hasSize(2);
     }
 
     @Test

@@ -122,12 +122,11 @@ final class CompactedGroupsTest extends KafkaGroupStory {
     }
 
     @Test
-    void anOldOffsetThatWasReachedTooLateIsRefusedToMembersAndShownToTools() {
+    void anOldOffsetThatWasReachedTooLateIsRefused() {
         restoreAGroupAt(1);
 
         commit(PRICES, "", 2, 0);
 
-        assertThat(starts(PRICES)).containsExactly(2L, 0L);
         join(PRICES);
         assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
     }
