@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import braid.catalog.Catalog.Recovery;
 import braid.model.ClusterSettings;
 import braid.model.Stamps;
 import braid.model.TableRetention;
@@ -12,21 +13,12 @@ import java.util.stream.Stream;
  * and a shorter loss hides nothing. After a longer one nobody knows who was spared what, so it gives all records new offsets, and the
  * old ones are refused.
  */
-public final class LossMargin {
+public record LossMargin(int table, long millis) {
     /** The margin is a table's retention less one part in this many. */
     public static final int PARTS = 4;
 
     /** A commit's date and the stamp of its entry come from different clocks. Nothing is restored so soon after its backup. */
     private static final long LEAST_RESTORE_MILLIS = 1_000;
-
-    /**
-     * A table whose records a loss gives new offsets.
-     *
-     * @param soundUntilMillis a consumer that had reached its offset by then was spared nothing that it lacks now
-     */
-    public record Renumbered(int table, long soundUntilMillis) {}
-
-    private LossMargin() {}
 
     /** Returns 0 unless the topic is compacted. It also has no margin if a size limit can trim it at any age. */
     public static long millisOf(Catalog catalog, int table) {
@@ -41,39 +33,49 @@ public final class LossMargin {
     }
 
     /**
-     * Returns the tables that the losses of one command renumber. A move takes along only each key's last record, so it leaves no margin.
+     * Returns the millisecond up to which a loss has taken nothing, or 0 if it has kept nothing or cannot renumber. A backup is of one
+     * moment, though an idle shard's last stamp is older.
+     */
+    public static long beginningOf(Recovery loss, Catalog catalog) {
+        if (!Keeping.hasAllFields(catalog) || !loss.concernsAnyShard()) {
+            return 0;
+        }
+        return loss.restored().stream()
+                .filter(stamp -> stamp != Recovery.SPARED)
+                .max(Long::compare)
+                .map(last -> catalog.dates().millisOf(last) + LEAST_RESTORE_MILLIS)
+                .orElseGet(() -> loss.stamp() == Stamps.NONE ? 0 : catalog.dates().millisOf(loss.stamp()));
+    }
+
+    /**
+     * Returns the margins that any of one command's losses exceeds. A move takes along only each key's last record, so it leaves none.
      *
      * @param mayMove whether the cluster allows moves of partitions
      */
-    public static List<Renumbered> exceededBy(List<Catalog.Recovery> losses, CatalogCopy catalog, boolean mayMove) {
-        List<Catalog.Recovery> keeping = losses.stream()
-                .filter(loss -> loss.isRestore() || (loss.concernsAnyShard() && loss.stamp() != Stamps.NONE))
+    public static List<LossMargin> exceededBy(List<Recovery> losses, CatalogCopy catalog, boolean mayMove) {
+        List<Long> beginnings = losses.stream()
+                .map(loss -> beginningOf(loss, catalog))
+                .filter(millis -> millis != 0)
+                .sorted()
                 .toList();
-        if (keeping.isEmpty() || !Keeping.hasAllFields(catalog)) {
+        if (beginnings.isEmpty()) {
             return List.of();
         }
-        long from = keeping.stream()
-                .mapToLong(loss -> beginningOf(loss, catalog))
-                .min()
-                .orElseThrow();
-        long now = keeping.get(0).millis();
-        boolean clocksWentBack = now < from - LEAST_RESTORE_MILLIS;
+        long from = beginnings.get(0);
+        long now = losses.get(0).millis();
+        boolean clocksWentBack = now < beginnings.get(beginnings.size() - 1) - LEAST_RESTORE_MILLIS;
         return catalog.all(Keeping.KIND, "").stream()
                 .filter(each -> each.compaction() != null)
                 .map(Keeping::table)
-                .map(table -> new Renumbered(
-                        table, from + (mayMove || hasChanged(catalog, table, from, now) ? 0 : millisOf(catalog, table))))
-                .filter(each -> clocksWentBack || each.soundUntilMillis <= Math.max(now, from))
+                .map(table -> new LossMargin(
+                        table,
+                        mayMove || clocksWentBack || hasChanged(catalog, table, from, now) ? 0 : millisOf(catalog, table)))
+                .filter(margin -> margin.isExceeded(from, now))
                 .toList();
     }
 
-    /** Returns the millisecond up to which nothing is lost. A backup is of one moment, though an idle shard's last stamp is older. */
-    private static long beginningOf(Catalog.Recovery loss, Catalog catalog) {
-        return loss.restored().stream()
-                .filter(stamp -> stamp != Catalog.Recovery.SPARED)
-                .max(Long::compare)
-                .map(last -> catalog.dates().millisOf(last) + LEAST_RESTORE_MILLIS)
-                .orElseGet(() -> catalog.dates().millisOf(loss.stamp()));
+    boolean isExceeded(long fromMillis, long toMillis) {
+        return Math.max(0, toMillis - fromMillis) >= millis;
     }
 
     /** Returns whether the margin may have been another at some time. A recovery of the catalog dates all its facts ahead, which says nothing. */

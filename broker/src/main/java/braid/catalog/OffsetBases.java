@@ -123,18 +123,26 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
         return recovery.concerns(shard) ? recovery.keptIn(shard) : recovery.stamp();
     }
 
-    /** Returns the bases that losses have given to all of the feed's records, each with its {@link LossMargin.Renumbered#soundUntilMillis}. */
+    /**
+     * Returns the bases that losses beyond its {@link LossMargin} have given to all of the feed's records. Each has the millisecond up to
+     * which no consumer was spared what it lacks now.
+     */
     public NavigableMap<Long, Long> renumberings(Catalog catalog, Feed feed) {
         NavigableMap<Long, Long> found = new TreeMap<>();
-        if (bases.isEmpty() || !feed.isPinned()) {
-            return found;
-        }
-        List<Long> jumps = recoveries.stream().map(Recovery::jump).toList();
-        for (Schema.Forced forced : catalog.all(Schema.RECOVERY, "")) {
-            int era = jumps.indexOf(forced.recovery().jump());
-            forced.renumbered().stream()
-                    .filter(each -> era >= 0 && each.table() == feed.id())
-                    .forEach(each -> found.put(bases.get(era), each.soundUntilMillis()));
+        List<Schema.Forced> all = bases.isEmpty() || !feed.isPinned() ? List.of() : catalog.all(Schema.RECOVERY, "");
+        for (int era = 0; era < bases.size(); era++) {
+            Recovery own = recoveries.get(era);
+            long base = bases.get(era);
+            List<Schema.Forced> ofCommand = all.stream().filter(each -> each.recovery().shift() == own.shift()).toList();
+            long from = ofCommand.stream()
+                    .filter(each -> each.recovery().shard() == own.shard())
+                    .mapToLong(Schema.Forced::lostFromMillis)
+                    .findFirst()
+                    .orElse(0);
+            ofCommand.stream()
+                    .flatMap(each -> each.margins().stream())
+                    .filter(margin -> margin.table() == feed.id() && from != 0 && margin.isExceeded(from, own.millis()))
+                    .forEach(margin -> found.merge(base, from + margin.millis(), Math::min));
         }
         return found;
     }

@@ -318,7 +318,8 @@ public final class Schema {
      *
      * @param keepsAll whether release 0.6.0 took a second survivor for proof that nothing was lost
      * @param ofChanges the recovery {@linkplain Catalog.Recovery#ofChanges as it bears on changes}, or null if that is the same
-     * @param renumbered holds for all recoveries with the same jump, and the first of them has it
+     * @param lostFromMillis see {@link LossMargin#beginningOf}
+     * @param margins those that any recovery with the same jump exceeds. Only the first of those recoveries has them
      */
     public record Forced(
             int number,
@@ -327,24 +328,24 @@ public final class Schema {
             List<Integer> missing,
             long ticket,
             boolean keepsAll,
-            Catalog.@Nullable Recovery ofChanges, @Since(9) List<LossMargin.Renumbered> renumbered) {
+            Catalog.@Nullable Recovery ofChanges, @Since(9) long lostFromMillis, @Since(9) List<LossMargin> margins) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
-            this(number, recovery, survivor, missing, ticket, false, null, List.of());
+            this(number, recovery, survivor, missing, ticket, false, null, 0, List.of());
         }
 
         public Forced numbered(int other) {
-            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges, renumbered);
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges, lostFromMillis, margins);
         }
 
-        public Forced renumbering(List<LossMargin.Renumbered> tables) {
-            return new Forced(number, recovery, survivor, missing, ticket, keepsAll, ofChanges, tables);
+        public Forced measuredAgainst(List<LossMargin> exceeded, Catalog catalog) {
+            return new Forced(number, recovery, survivor, missing, ticket, keepsAll, ofChanges, LossMargin.beginningOf(recovery, catalog), exceeded);
         }
 
         /** Notes how the recovery bears on changes. That follows from the map of this moment, and must not change with it. */
         public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
             Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
             return new Forced(
-                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed, renumbered);
+                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed, lostFromMillis, margins);
         }
     }
 

@@ -183,14 +183,14 @@ public final class ShardRecovery {
     private void record(Draft draft, List<Recovered> steps) {
         int number = catalog.recoveries().size();
         long shift = Catalog.Recovery.newShift(catalog, context.loop());
-        List<LossMargin.Renumbered> renumbered = LossMargin.exceededBy(
+        List<LossMargin> margins = LossMargin.exceededBy(
                 steps.stream().filter(step -> !isRecorded(step)).map(step -> recoveryBy(step, shift)).toList(), catalog, context.config().tuning().moves().areOn());
         for (Recovered step : steps) {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
                         new Forced(0, recoveryBy(step, shift), step.survivor(), step.missing(), 0)
-                                .amid(catalog.shardMap(), this::hasNotBegun).renumbering(number == catalog.recoveries().size() ? renumbered : List.of()),
+                                .amid(catalog.shardMap(), this::hasNotBegun).measuredAgainst(number == catalog.recoveries().size() ? margins : List.of(), catalog),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

@@ -316,7 +316,7 @@ public final class Restores {
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket)
-.renumbering(LossMargin.exceededBy(List.of(restore), catalog, context.config().tuning().moves().areOn()))
+.measuredAgainst(LossMargin.exceededBy(List.of(restore), catalog, context.config().tuning().moves().areOn()), catalog)
                             .amid(
                                     catalog.shardMap(),
                                     shard -> !(starts.containsKey(shard)

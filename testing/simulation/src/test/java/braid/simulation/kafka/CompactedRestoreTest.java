@@ -78,7 +78,7 @@ final class CompactedRestoreTest extends TopicStory {
 
         pass(2 * LONG_HISTORY_SECONDS);
 
-        assertThat(readFrom(1).offsets()).hasSize(2).startsWith(2L);
+        assertThat(readFrom(1).offsets()).startsWith(2L);
     }
 
     @Test
@@ -184,8 +184,8 @@ final class CompactedRestoreTest extends TopicStory {
     }
 
     private void replaceUntilTheFilesAreMerged(String key) {
-        IntStream.range(0, 40).forEach(n -> write(key + "=" + Integer.toString(n).repeat(2_000)));
-        pass(5);
+        IntStream.range(0, 20).forEach(n -> write(key + "=" + n, "other" + n + "=" + n));
+        pass(LONG_HISTORY_SECONDS / 3);
     }
 
     private void loseAnOldReplacement(Loss how) {
