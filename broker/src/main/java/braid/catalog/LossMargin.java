@@ -44,7 +44,8 @@ public record LossMargin(int table, long millis) {
                 .filter(stamp -> stamp != Recovery.SPARED)
                 .max(Long::compare)
                 .map(last -> catalog.dates().millisOf(last) + LEAST_RESTORE_MILLIS)
-                .orElseGet(() -> loss.stamp() == Stamps.NONE ? 0 : catalog.dates().millisOf(loss.stamp()));
+                .orElseGet(
+                        () -> loss.stamp() == Stamps.NONE ? 0 : catalog.dates().millisOf(loss.stamp()));
     }
 
     /**
@@ -69,7 +70,9 @@ public record LossMargin(int table, long millis) {
                 .map(Keeping::table)
                 .map(table -> new LossMargin(
                         table,
-                        mayMove || clocksWentBack || hasChanged(catalog, table, from, now) ? 0 : millisOf(catalog, table)))
+                        mayMove || clocksWentBack || hasChanged(catalog, table, from, now)
+                                ? 0
+                                : millisOf(catalog, table)))
                 .filter(margin -> margin.isExceeded(from, now))
                 .toList();
     }

@@ -1,7 +1,5 @@
 package braid.catalog;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -18,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -133,7 +133,9 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
         for (int era = 0; era < bases.size(); era++) {
             Recovery own = recoveries.get(era);
             long base = bases.get(era);
-            List<Schema.Forced> ofCommand = all.stream().filter(each -> each.recovery().shift() == own.shift()).toList();
+            List<Schema.Forced> ofCommand = all.stream()
+                    .filter(each -> each.recovery().shift() == own.shift())
+                    .toList();
             long from = ofCommand.stream()
                     .filter(each -> each.recovery().shard() == own.shard())
                     .mapToLong(Schema.Forced::lostFromMillis)

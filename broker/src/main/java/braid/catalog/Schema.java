@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import braid.wire.Since;
 import braid.config.NodeConfig;
 import braid.host.Heap;
 import braid.model.ClusterSettings;
@@ -10,6 +9,7 @@ import braid.model.Layout;
 import braid.model.ShardMap;
 import braid.model.ShardRange;
 import braid.model.Token;
+import braid.wire.Since;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -328,7 +328,9 @@ public final class Schema {
             List<Integer> missing,
             long ticket,
             boolean keepsAll,
-            Catalog.@Nullable Recovery ofChanges, @Since(9) long lostFromMillis, @Since(9) List<LossMargin> margins) {
+            Catalog.@Nullable Recovery ofChanges,
+            @Since(9) long lostFromMillis,
+            @Since(9) List<LossMargin> margins) {
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
             this(number, recovery, survivor, missing, ticket, false, null, 0, List.of());
         }
@@ -338,14 +340,31 @@ public final class Schema {
         }
 
         public Forced measuredAgainst(List<LossMargin> exceeded, Catalog catalog) {
-            return new Forced(number, recovery, survivor, missing, ticket, keepsAll, ofChanges, LossMargin.beginningOf(recovery, catalog), exceeded);
+            return new Forced(
+                    number,
+                    recovery,
+                    survivor,
+                    missing,
+                    ticket,
+                    keepsAll,
+                    ofChanges,
+                    LossMargin.beginningOf(recovery, catalog),
+                    exceeded);
         }
 
         /** Notes how the recovery bears on changes. That follows from the map of this moment, and must not change with it. */
         public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
             Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
             return new Forced(
-                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed, lostFromMillis, margins);
+                    number,
+                    recovery,
+                    survivor,
+                    missing,
+                    ticket,
+                    keepsAll,
+                    narrowed.equals(recovery) ? null : narrowed,
+                    lostFromMillis,
+                    margins);
         }
     }
 

@@ -1,16 +1,16 @@
 package braid.compaction;
 
-import braid.latest.ReplacedRows;
-import braid.catalog.LossMargin;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
+import braid.catalog.LossMargin;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.RequireValues;
 import braid.host.Loop;
 import braid.latest.Horizon;
+import braid.latest.ReplacedRows;
 import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
@@ -330,7 +330,9 @@ public record TableValues(Shard shard, int table) {
     /** Returns what a rewrite that begins at a stamp keeps for the topic's {@link LossMargin}. */
     ReplacedRows replacedRows(Catalog catalog, long now) {
         long margin = Stamps.ofMillis(LossMargin.millisOf(catalog, table));
-        return margin == 0 ? ReplacedRows.NONE : new ReplacedRows(trimmedThrough(), now - margin, margin / (LossMargin.PARTS - 1));
+        return margin == 0
+                ? ReplacedRows.NONE
+                : new ReplacedRows(trimmedThrough(), now - margin, margin / (LossMargin.PARTS - 1));
     }
 
     /** Returns the stamp at or below which the log has trimmed the table. */

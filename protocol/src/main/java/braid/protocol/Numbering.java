@@ -28,7 +28,13 @@ import java.util.List;
  * @param renumbered those of the bases that apply to the earlier positions too, rising
  */
 public record Numbering(
-        int recoveries, long first, List<Long> eras, List<Long> bases, List<Gap> gaps, long deletedBelow, List<Long> renumbered) {
+        int recoveries,
+        long first,
+        List<Long> eras,
+        List<Long> bases,
+        List<Gap> gaps,
+        long deletedBelow,
+        List<Long> renumbered) {
     /** The counts from one up to another, which no change has. */
     public record Gap(long from, long to) {}
 
@@ -64,7 +70,8 @@ public record Numbering(
                 answer.eras(),
                 answer.bases(),
                 answer.gaps(),
-                answer.deletedBelow(), answer.renumbered());
+                answer.deletedBelow(),
+                answer.renumbered());
     }
 
     public Numbering withDeletedBelow(long offset) {

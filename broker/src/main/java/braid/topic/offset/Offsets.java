@@ -217,11 +217,13 @@ public final class Offsets {
     private CompletableFuture<Offset> find(
             FindOffset request, List<Recovery> recoveries, OffsetBases bases, List<Gap> gaps) {
         DeletedRecords deletions = DeletedRecords.of(context.catalog(), feed.id());
-        List<Long> renumbered = List.copyOf(bases.renumberings(context.catalog(), feed).keySet());
+        List<Long> renumbered =
+                List.copyOf(bases.renumberings(context.catalog(), feed).keySet());
         CompletableFuture<Numbering> numbering = Futures.all(bases.recoveries().stream()
                         .map(recovery -> keptBy(recovery, recoveries))
                         .toList())
-                .thenApply(eras -> new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0, renumbered))
+                .thenApply(eras ->
+                        new Numbering(recoveries.size(), bases.first(), eras, bases.bases(), gaps, 0, renumbered))
                 .thenCompose(plain -> new RenumberedDeletions(counts, eraStarts, recoveries, deletions)
                         .addTo(plain, bases.recoveries(), this::trimmedThrough));
         long deletedBelow = deletions.offsetIn(stream);
@@ -238,7 +240,9 @@ public final class Offsets {
             case KEPT_TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last, false));
             case DELETABLE ->
                 numbering.thenCompose(known -> within((first, last) -> lastBefore(
-                        Numbering.countAt(Math.max(known.positionsDeleted(deletedBelow), known.positionsBelow(request.given())), gaps),
+                        Numbering.countAt(
+                                Math.max(known.positionsDeleted(deletedBelow), known.positionsBelow(request.given())),
+                                gaps),
                         request.position().stamp(),
                         first,
                         last)));
@@ -266,7 +270,8 @@ public final class Offsets {
                     !isDeleted && point.isTrimmedBySize,
                     request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT,
                     gaps,
-                    known.deletedBelow(), renumbered);
+                    known.deletedBelow(),
+                    renumbered);
         });
     }
 

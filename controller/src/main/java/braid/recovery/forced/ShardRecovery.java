@@ -1,6 +1,5 @@
 package braid.recovery.forced;
 
-import braid.catalog.LossMargin;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -9,6 +8,7 @@ import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
+import braid.catalog.LossMargin;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -184,13 +184,19 @@ public final class ShardRecovery {
         int number = catalog.recoveries().size();
         long shift = Catalog.Recovery.newShift(catalog, context.loop());
         List<LossMargin> margins = LossMargin.exceededBy(
-                steps.stream().filter(step -> !isRecorded(step)).map(step -> recoveryBy(step, shift)).toList(), catalog, context.config().tuning().moves().areOn());
+                steps.stream()
+                        .filter(step -> !isRecorded(step))
+                        .map(step -> recoveryBy(step, shift))
+                        .toList(),
+                catalog,
+                context.config().tuning().moves().areOn());
         for (Recovered step : steps) {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
                         new Forced(0, recoveryBy(step, shift), step.survivor(), step.missing(), 0)
-                                .amid(catalog.shardMap(), this::hasNotBegun).measuredAgainst(number == catalog.recoveries().size() ? margins : List.of(), catalog),
+                                .amid(catalog.shardMap(), this::hasNotBegun)
+                                .measuredAgainst(number == catalog.recoveries().size() ? margins : List.of(), catalog),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

@@ -1,12 +1,12 @@
 package braid.recovery.restore;
 
-import braid.catalog.LossMargin;
 import static braid.protocol.Arguments.require;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryId;
+import braid.catalog.LossMargin;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Folder;
 import braid.catalog.Schema.Forced;
@@ -316,7 +316,12 @@ public final class Restores {
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket)
-.measuredAgainst(LossMargin.exceededBy(List.of(restore), catalog, context.config().tuning().moves().areOn()), catalog)
+                            .measuredAgainst(
+                                    LossMargin.exceededBy(
+                                            List.of(restore),
+                                            catalog,
+                                            context.config().tuning().moves().areOn()),
+                                    catalog)
                             .amid(
                                     catalog.shardMap(),
                                     shard -> !(starts.containsKey(shard)

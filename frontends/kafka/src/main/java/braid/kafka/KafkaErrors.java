@@ -54,7 +54,9 @@ public final class KafkaErrors {
      * with which Kafka Streams fills its stores never reset by themselves: Streams empties the store, and begins anew.
      */
     public static Errors ofFetching(BraidException why, Call<?> call) {
-        if (why.code() == ErrorCode.CURSOR_EXPIRED && call.isFromJava() && (call.restoresAStore() || call.readsAGlobalStore())) {
+        if (why.code() == ErrorCode.CURSOR_EXPIRED
+                && call.isFromJava()
+                && (call.restoresAStore() || call.readsAGlobalStore())) {
             return Errors.OFFSET_OUT_OF_RANGE;
         }
         Errors error = ofReading(why);

@@ -1,11 +1,11 @@
 package braid.server;
 
-import braid.catalog.OffsetBases;
-import braid.catalog.LossMargin;
 import braid.catalog.Catalog;
 import braid.catalog.DeletedRecords;
 import braid.catalog.EmptyStart;
 import braid.catalog.Keeping;
+import braid.catalog.LossMargin;
+import braid.catalog.OffsetBases;
 import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -262,7 +262,12 @@ public final class FrontendContext {
         }
         Catalog catalog = shared.node.context().catalog();
         return CompletableFuture.supplyAsync(
-                        () -> OffsetBases.of(catalog, feed, partition).renumberings(catalog, feed).tailMap(offset, false).values().stream().min(Long::compare),
+                        () -> OffsetBases.of(catalog, feed, partition)
+                                .renumberings(catalog, feed)
+                                .tailMap(offset, false)
+                                .values()
+                                .stream()
+                                .min(Long::compare),
                         shared.node.context().loop())
                 .whenCompleteAsync((found, failure) -> {}, loop);
     }

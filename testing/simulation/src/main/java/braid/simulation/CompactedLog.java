@@ -106,7 +106,10 @@ public final class CompactedLog {
             long inValues = era.ageOf(entry, nowMillis) - leastHistoryMillis();
             if (rules == null) {
                 // A table that keeps its values only for snapshots gives up a delete with its history.
-                return entry.value == null && heldSince == null && eras.subList(eras.indexOf(era), eras.size()).stream().anyMatch(later -> later.rules != null) && era.mayRemove(entry, nowMillis);
+                return entry.value == null
+                        && heldSince == null
+                        && eras.subList(eras.indexOf(era), eras.size()).stream().anyMatch(later -> later.rules != null)
+                        && era.mayRemove(entry, nowMillis);
             }
             if (lastOffsets.getOrDefault(entry.key, 0) > offset) {
                 return inValues >= 0;

@@ -1,6 +1,5 @@
 package braid.kafka.connection;
 
-import java.util.stream.Stream;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.kafka.Broker;
@@ -20,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;

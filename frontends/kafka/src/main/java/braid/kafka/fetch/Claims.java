@@ -1,6 +1,5 @@
 package braid.kafka.fetch;
 
-import braid.kafka.group.RenumberedTopics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -9,6 +8,7 @@ import braid.kafka.admin.RecordDeletion;
 import braid.kafka.connection.Call;
 import braid.kafka.connection.Lookups;
 import braid.kafka.group.OwnStarts;
+import braid.kafka.group.RenumberedTopics;
 import braid.kafka.group.SkipGuard;
 import braid.link.Futures;
 import braid.model.BraidException;

@@ -110,8 +110,17 @@ final class OffsetFetches {
                         ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
                         record,
                         isGuarded)
-                .thenCompose(found -> !call.caller().hasHeardOfALoss() ? completedFuture(found) : refuseIfGone(call, found, (feed, start) -> RenumberedTopics.resume(
-                        call, feed, stored.getOrDefault(topic, Map.of()).get(start.partitionIndex()), start.committedOffset(), isConsumer)))
+                .thenCompose(found -> !call.caller().hasHeardOfALoss()
+                        ? completedFuture(found)
+                        : refuseIfGone(
+                                call,
+                                found,
+                                (feed, start) -> RenumberedTopics.resume(
+                                        call,
+                                        feed,
+                                        stored.getOrDefault(topic, Map.of()).get(start.partitionIndex()),
+                                        start.committedOffset(),
+                                        isConsumer)))
                 .thenCompose(found -> isGuarded
                         ? refuseIfGone(
                                 call,

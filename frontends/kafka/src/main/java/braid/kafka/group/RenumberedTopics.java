@@ -37,13 +37,18 @@ public final class RenumberedTopics {
             return completedFuture(offset);
         }
         return call.context().soundUntil(feed, stored.stream(), offset).thenCompose(until -> {
-            boolean isSound = until.filter(millis -> stored.reachedAt() <= millis).isPresent();
+            boolean isSound =
+                    until.filter(millis -> stored.reachedAt() <= millis).isPresent();
             if (until.isEmpty() || !(isSound || isConsumer)) {
                 return completedFuture(offset);
             }
             return call.caller()
                     .outages
-                    .either(feed, stored.stream(), () -> call.caller().offset(feed, stored.stream(), Goal.RECENT, 0), Outages::refusal)
+                    .either(
+                            feed,
+                            stored.stream(),
+                            () -> call.caller().offset(feed, stored.stream(), Goal.RECENT, 0),
+                            Outages::refusal)
                     .thenApply(Numbering::of)
                     .thenApply(now -> {
                         if (!isSound && now.isOutdated(offset)) {

@@ -1,6 +1,5 @@
 package braid.simulation.kafka.group;
 
-import braid.protocol.KafkaProtocol;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.TableRetention;
 import braid.model.TopicPolicy;
+import braid.protocol.KafkaProtocol;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import java.time.Duration;
