@@ -3,7 +3,7 @@
  * recovery, and the {@code ShardFinder}, {@code LostRecoveries} and {@code LostMoves} correct a catalog that was
  * recovered from an old copy.
  *
- * <p>May use: protocol, catalog, metadata, peer, placement, raft, recovery, recovery.salvage, replication, shard,
+ * <p>May use: protocol, catalog, config, metadata, peer, placement, raft, recovery, recovery.salvage, replication, shard,
  * shard.loss, shard.move.
  */
 @NullMarked
