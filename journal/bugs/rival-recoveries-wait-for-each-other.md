@@ -1,9 +1,13 @@
-# Two rival recoveries can wait for each other for good (open)
+# Two rival recoveries waited for each other for good
 
-**Found by** the simulation, with seed 883001 and `--charged`, in `RivalHistories`. It replays on the last commit.
+**Found by** the simulation, with seed 883001 and `--charged`, in `RivalHistories`.
 
-**How it showed.** Node 3 was recovered alone, and nodes 0 to 2 later recovered shards 1 to 3 without it. As they met, node 0 had a full disk and node 3 lost power three times. The cluster followed node 3's catalog. Shards 1 and 2 never had a leader again, and the catalog stayed at one copy. Restarting all nodes did not end it, nor did a further forced recovery. No replica of those two shards was deleted.
+**How it showed.** Node 3 was recovered alone, and nodes 0 to 2 later recovered shards 1 to 3 without it. As they met, node 3 lost power. The cluster followed node 3's catalog. Shards 1 and 2 never had a leader again, also after restarts.
 
-**Likely cause,** from the replicas' states and the code. After its restart, node 3's replica is its shard's only voter, so `TermInquiry` waits for the witnesses 0, 1 and 2. Their replicas are of the overruled era and set aside, and it does not hear them. They in turn go only once `ReplicaDisposer` has compared them with node 3's replica, which does not serve.
+**Cause.** After its restart, node 3's replica was its shard's only voter, and waited for every node with a later log. Those logs were of the overruled era, so they were set aside and answered nobody. They go once they have been compared with node 3's. But that lacked a file of latest values, and refuses a comparison until it has led and found out what is left. Without the missing file the comparison ends the wait, so the first two tests that were tried passed.
 
-**Not fixed.** That wait keeps an old disk from serving alone, and was not to be loosened in the last minutes. The next thing to try is to let an overruled replica answer as a witness that has no log. There is no test but the seed.
+**Fix.** An only voter does not wait for a replica of a later era that its node reports as set aside. It still waits for silent nodes, and for later logs of its own era.
+
+**Cost.** None.
+
+**Test.** `RivalLeaderTest.anOnlyVoterThatRestartsDoesNotWaitForReplicasThatItHasOverruled`.

@@ -101,9 +101,15 @@ public final class OnlyVoterCheck {
                 .filter(node -> shard != Catalog.SHARD || !givenUp.contains(node));
         Stream<Integer> ahead = census.reports().stream().map(Report::node).filter(node -> {
             ReplicaStatus other = census.replica(node, shard);
-            return other != null && other.endsAfter(own);
+            return other != null && other.endsAfter(own) && !isOverruled(node, other, own, census);
         });
         replicas.nameWitnesses(shard, Stream.concat(silent, ahead).toList());
+    }
+
+    /** A replica that is set aside answers nobody, and may stay so until this one leads. */
+    private static boolean isOverruled(int node, ReplicaStatus other, ReplicaStatus own, Census census) {
+        return Eras.of(other.term()) > Eras.of(own.term())
+                && census.lossesOf(node).setAside().contains(other.shard());
     }
 
     /** During a move, and after a forced recovery, the catalog also names nodes that have yet to become voters. */
