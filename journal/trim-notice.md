@@ -28,13 +28,15 @@ HTTP has the time in its bodies too, since an `EventSource` cannot see a header.
 ## What stays inexact
 
 A prefix feed, or a stream that has moved, was told of all removed changes of its partitions. It now asks the notes that make expiry exact, and is not told if a cursor from the very start would resume.
-That leaves three cases, none of which skips anything.
+That first left three cases, none of which skipped anything. They were ended later.
 
-| Case | Why it stays |
-| --- | --- |
-| A start passes over changes that are not trimmed yet, for a hundredth of the retention or below a size limit's cut | The notes end at the trim. An exact answer would read up to an eighth of the history at each start. To write the note early, for a cut, would make it miss more moves. |
-| The last trim has passed a move, and also has later changes | A feed without prefixes is noted only up to its last move. |
-| A successor's inherited changes, once its predecessors are retired and old layouts dropped (seed 1510028) | It has only each partition's last change, so every stream gets that note's floor. A floor for each partition's earlier streams would be narrower. But `Pruner` drops the common floor while predecessors answer, and could not drop those, so the usual case would get worse. Neither was built. |
+| Case | Why it stayed | How it ended |
+| --- | --- | --- |
+| A start passes over changes that are not trimmed yet | The notes ended at the trim, and an exact answer seemed to read an eighth of the history at each start. | The start has the note made early. That is the reading which the trim would do, so it is done once. The start waits 1 s for it. |
+| The last trim has passed a move, and also has later changes | A feed without prefixes is noted only up to its last move. | The index answers for the last layout's partitions, and the note for what came before. |
+| A successor's inherited changes, or a trim that had no note (seeds 1510028 and 883002) | Every stream got one floor. | Only the streams that had such a partition get it. `Pruner` drops those too while predecessors answer. |
+
+What remains cannot be exact. If a trim had no note, its changes are gone, and only each partition's last one is known. A start does not wait for a survey that takes over a second. So the notice means that changes may be missing.
 
 ## The check
 

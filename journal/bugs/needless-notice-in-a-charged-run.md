@@ -1,5 +1,13 @@
-# A reader from the earliest was told of a trim, and lacked nothing (open, not traced)
+# A reader from the earliest was told of a trim, and lacked nothing
 
-**Found by** the simulation, with seed 883002 and `--charged`, on an earlier commit. It replays there, and passes on the last one, which proves nothing.
+**Found by** the simulation, with seed 883002 and `--charged`, on an earlier commit. Three more kinds were known issues.
 
-The reader had stream 7 of a feed that was resized many times and had partitions moved, under a retention of 3 s. That fits the README's known issue of needless notices for a stream that has moved, but the cause was not traced.
+**How it showed.** The reader had a stream that existed for one late layout, and never had a change.
+
+**Cause.** A busy leader had trimmed past the feed's first move without a note. The next note then knew only each partition's last change, and gave every stream the same floor, also those that came later. The floor went into the stream's horizon when the layouts were dropped. A shard whose copy of the catalog was behind answered the pruner with such a floor too.
+
+**Fix.** Each stream that had a trimmed partition gets the end of its time with it, and no other stream gets anything. A shard that does not know a layout yet refuses, so the layouts are dropped later. A start has the note of a coming trim made at once, and asks the index about the last layout. A note that needs only the first layout outlasts a restore. [The options](../trim-notice.md#what-stays-inexact) are with the design.
+
+**Cost.** A start at the earliest of a prefix feed, or of a feed that has moved, asks each trimmed shard once more, and can wait 1 s for a note.
+
+**Tests.** `NeedlessNoticesTest`, `StaleTrimNoteTest.anIdleCursorOutlivesATrimByALeaderThatHasNotHeardOfAMove` and `ExpiryTest.aPrefixFeedsCursorOutlivesOtherKeysThoughARestoreFollowsTheirTrim`.

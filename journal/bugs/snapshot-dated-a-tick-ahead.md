@@ -1,4 +1,4 @@
-# A true snapshot can be refused as a tick too new (open)
+# A true snapshot was refused as a tick too new
 
 **Found by** the simulation, with seed 931000053 and `--charged`.
 
@@ -6,6 +6,8 @@
 
 **Cause.** An entry is dated at the end of its tick, and `BackupCheck` compares that date with the operator's time. `OldDisks` allows one tick for that, but reads the tick at the end of its story. Here it was 14 ms at the snapshot, as after every start, and had fallen to 2 ms by then.
 
-**Not fixed.** The manual promises no such allowance, so the checker was left as it is, and other seeds can fail in this way. The product could allow the longest tick, but would then accept a folder that is really that much newer. There was no time left to weigh that.
+**Fix.** A folder is refused only if its last write is dated more than the longest tick after the time, which is 0.2 s. A folder does not record the tick that it had. `OldDisks` now gives the exact time, and allows nothing itself.
 
-**Test.** `BackupCheckTest.aSnapshotAmidWritesIsAcceptedWithItsExactTime`, which is expected to fail.
+**Cost.** A folder that is really up to 0.2 s newer passes this check. The nodes still compare their folders when they start.
+
+**Test.** `BackupCheckTest.aSnapshotAmidWritesIsAcceptedWithItsExactTime`.

@@ -42,7 +42,7 @@ final class Edits {
                 !name.isBlank()
                         && name.length() <= Limits.GROUP_NAME_CHARS
                         && name.chars().noneMatch(Character::isISOControl),
-                "A %s's name must have 1 to %d characters, and no control characters.",
+                "The %s's name must have 1 to %d characters, and no control characters.",
                 what,
                 Limits.GROUP_NAME_CHARS);
     }

@@ -232,24 +232,36 @@ public final class Locator {
                         .mapToObj(shard -> context.leaders()
                                 .call(new FindTrim(
                                         shard, PartitionSet.union(byShard.getOrDefault(shard, List.of())), earliestAt))
-                                .thenCompose(last -> unlessOfOthers(last.stamp(), shard, feed, views)))
+                                .thenCompose(last -> unlessOfOthers(last.stamp(), earliestAt, shard, feed, map, views)))
                         .toList())
                 .thenApply(stamps -> stamps.stream().reduce(Stamps.NONE, Math::max));
     }
 
     /** The removed changes of a view's partitions may all have other keys, or be of another layout. The notes that spare a cursor show that. */
-    private CompletableFuture<Long> unlessOfOthers(long trimmed, int shard, Feed feed, List<View> views) {
+    private CompletableFuture<Long> unlessOfOthers(
+            long trimmed, long earliestAt, int shard, Feed feed, ShardMap map, List<View> views) {
         if (trimmed == Stamps.NONE
                 || (feed.prefixes().isEmpty() && feed.layouts().size() == 1)) {
             return completedFuture(trimmed);
         }
-        List<Stretch> stretches = views.stream()
-                .map(view -> new Stretch(view, feed.layoutAt(trimmed).version(), trimmed))
-                .toList();
-        return context.leaders()
-                .call(new FindUnchanged(
-                        shard, stretches, context.catalog().recoveries().size()))
-                .thenApply(unchanged -> unchanged.stamp() >= trimmed ? Stamps.NONE : trimmed);
+        Layout layout = feed.layoutAt(trimmed);
+        PartitionSet owned = PartitionSet.union(views.stream()
+                .map(view -> feed.partitionsOf(view.stream(), view.layoutAt(feed, trimmed), map)
+                        .getOrDefault(shard, PartitionSet.NONE))
+                .toList());
+        return context.leaders().call(new FindTrim(shard, owned, earliestAt)).thenCompose(last -> {
+            if (feed.prefixes().isEmpty() && last.stamp() > layout.since()) {
+                return completedFuture(trimmed);
+            }
+            long end = Math.max(last.stamp(), layout.since());
+            List<Stretch> stretches = views.stream()
+                    .map(view -> new Stretch(view, layout.version(), end))
+                    .toList();
+            return context.leaders()
+                    .call(new FindUnchanged(
+                            shard, stretches, context.catalog().recoveries().size()))
+                    .thenApply(unchanged -> unchanged.stamp() >= end ? Stamps.NONE : trimmed);
+        });
     }
 
     /** A stream may have lost changes in partitions that it gave away before the oldest layout that is kept. */

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.wire.Since;
 import braid.catalog.Edition;
 import braid.model.Dates;
 import braid.model.LogPoint;
@@ -233,6 +234,11 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     @Tag(1891)
     public record TermEnds(List<LogPoint> ends) implements Message {}
+
+    /** Asks where a log ended when most of its replicas last started from their disks. The answer is 0 if they never have. */
+    @Since(9)
+    @Tag(2760)
+    public record FindRestart(int shard) implements ToShard<Stamped> {}
 
     @Tag(77)
     public record Epoch(int id) implements Message {}

@@ -1,5 +1,6 @@
 package braid.shard.loss;
 
+import braid.config.NodeConfig.Tuning;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -26,7 +27,8 @@ public final class BackupCheck {
     /** Throws if a stopped node's folder was written after a time. Otherwise returns when it last was, if ever. Blocks. */
     public static Optional<Instant> requireTakenBy(Disk disk, Instant taken) throws IOException {
         Optional<Instant> written = lastWrite(disk);
-        if (written.filter(taken::isBefore).isPresent()) {
+        // An entry is dated at the end of the tick in which it is made.
+        if (written.filter(taken.plusMillis(Tuning.MAX_TICK_MILLIS)::isBefore).isPresent()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("Nothing was changed: this folder was last written at %s, so it is no backup from %s. Put the backup in its"

@@ -1,5 +1,12 @@
 package braid.shard.loss;
 
+import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.FindRestart;
+import braid.shard.LogMarks;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.Set;
+import braid.catalog.AdoptedVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -242,8 +249,8 @@ public final class LossJudge {
 
     /** Asks the shards' leaders whether a position lies in their history. A mismatch may only show an unknown move. */
     public CompletableFuture<Void> confirm(View view, Position position, Lineage lineage) {
-        Runnable onLost = () -> reportUnlessExplained(position, lineage);
-        return ask(view, position, lineage, view.followsLayouts() ? () -> {} : onLost)
+        Consumer<Set<Integer>> onLost = shards -> reportUnlessExplained(position, lineage, shards);
+        return ask(view, position, lineage, view.followsLayouts() ? shards -> {} : onLost)
                 .exceptionallyCompose(
                         error -> view.followsLayouts() && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)
                                 ? catalog.refresh().thenCompose(fresh -> ask(view, position, lineage, onLost))
@@ -251,15 +258,31 @@ public final class LossJudge {
     }
 
     /** A backup that is restored twice gives two histories with equally many records, which only their times tell apart. */
-    private void reportUnlessExplained(Position position, Lineage lineage) {
+    private void reportUnlessExplained(Position position, Lineage lineage, Set<Integer> shards) {
         List<Catalog.Recovery> all = catalog.recoveries();
         long millis = catalog.dates().millisOf(position.stamp());
         if (all.size() == lineage.recoveries() && all.stream().allMatch(recovery -> recovery.millis() <= millis)) {
-            onRollback.accept(all.size());
+            var unused = mayHaveGoneBack(shards).thenAccept(isPossible -> {
+                if (isPossible) {
+                    onRollback.accept(all.size());
+                }
+            });
         }
     }
 
-    private CompletableFuture<Void> ask(View view, Position position, Lineage lineage, Runnable onLost) {
+    /** Anybody can make a cursor up. But a log goes back only when its replicas start from their disks, as the catalog's do with all. */
+    private CompletableFuture<Boolean> mayHaveGoneBack(Set<Integer> shards) {
+        if (AdoptedVersion.in(catalog) < 9) {
+            return completedFuture(true);
+        }
+        return Futures.all(Stream.concat(Stream.of(Catalog.SHARD), shards.stream())
+                        .map(shard -> leaders.call(new FindRestart(shard)))
+                        .toList())
+                .handle((restarts, unanswered) ->
+                        unanswered != null || restarts.stream().anyMatch(last -> last.stamp() != Stamps.NONE));
+    }
+
+    private CompletableFuture<Void> ask(View view, Position position, Lineage lineage, Consumer<Set<Integer>> onLost) {
         long stamp = position.stamp();
         long closed = lineage.hasEpoch() ? stamp : Stamps.NONE;
         return catalog.requireFeed(view.feed())
@@ -281,7 +304,7 @@ public final class LossJudge {
                                     .toList())
                             .whenComplete((epochs, error) -> {
                                 if (error != null && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)) {
-                                    onLost.run();
+                                    onLost.accept(parts.keySet());
                                 }
                             })
                             .thenAccept(epochs -> {
@@ -289,7 +312,7 @@ public final class LossJudge {
                                         epochs.stream().mapToInt(Epoch::id).toArray());
                                 if (Lineage.conflict(
                                         view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
-                                    onLost.run();
+                                    onLost.accept(parts.keySet());
                                     throw unsafe(stamp, catalog);
                                 }
                                 if (sum == Lineage.UNKNOWN_EPOCH) {
@@ -421,6 +444,10 @@ public final class LossJudge {
                 (shard, find) -> closedUnlessAt(shard, find.point().stamp(), Stamps.NONE)
                         .thenApply(closed ->
                                 new SavedChecked(has(shard, find.point(), catalog) ? find.point() : endOf(shard))));
+        shards.serve(FindRestart.class, (shard, find) -> {
+            LogMarks.Restart partial = shard.marks().partialRestart();
+            return completedFuture(new Stamped(partial == null ? shard.marks().coldStartAfter() : partial.after()));
+        });
         shards.serve(ReadEpoch.class, (shard, read) -> readEpoch(shard, read.stamp(), read.claimed(), catalog));
         shards.serve(MoveProtocol.ReadCursorEpoch.class, (shard, read) -> {
             CompletableFuture<Epoch> epoch = readEpoch(shard, read.stamp(), read.claimed(), catalog);

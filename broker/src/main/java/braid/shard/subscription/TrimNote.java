@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>History knows only each partition's last trimmed change. That may have a key which is not the feed's, or have come
  * after the partition left a stream. A reader that is past its stream's last change has missed nothing all the same.
  *
- * @param recoveries how many there had been. A recovery can give up the layouts by which the note was made
+ * @param recoveries how many there had been. A recovery can give up the layouts by which the note was made, but for the first
  * @param layout the version of the last layout that is taken into account
  * @param floor no stream's last change is known to be before this
  */
@@ -32,7 +32,7 @@ record TrimNote(long feedIdentity, int recoveries, long layout, long through, Po
         Registers.Register register = shard.registers().get(PREFIX + feed);
         TrimNote note =
                 register == null || register.value() == null ? null : Records.decode(TrimNote.class, register.value());
-        return note != null && note.feedIdentity == feedIdentity && note.recoveries == recoveries ? note : null;
+        return note != null && note.feedIdentity == feedIdentity && (note.recoveries == recoveries || note.layout == 0) ? note : null;
     }
 
     /** Returns a stamp up to which a watch has no change after a position, or {@link Stamps#NONE}. */

@@ -1,5 +1,9 @@
 package braid.shard.subscription;
 
+import braid.model.ErrorCode;
+import braid.shard.ShardProtocol.Stretch;
+import java.util.function.Supplier;
+import braid.link.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
@@ -37,28 +41,30 @@ import org.jspecify.annotations.Nullable;
  * partitions, and another feed's only a trim that passes a move. Without a note a cursor may expire in vain, but never skips.
  */
 public final class TrimNotes {
+    /** How long a start waits for a note. */
+    private static final long EARLY_NOTE_MICROS = 1_000_000;
 
     private record Subject(int shard, long feedIdentity, int recoveries) {}
 
     /** A shard's newest note on a feed, if it has any. */
-    private record Newest(@Nullable TrimNote note, CompletableFuture<?> saved) {}
+    private record Newest(@Nullable TrimNote note, CompletableFuture<?> saved) {
+        boolean reaches(long stamp) {
+            return note != null && note.through() >= stamp;
+        }
+    }
 
     private final NodeContext context;
 
     /** The newest notes that are not applied yet. The next builds on them, since full disks delete what they were made from. */
     private final Map<Subject, Newest> proposed = new HashMap<>();
 
+    private final Map<Subject, CompletableFuture<?>> early = new HashMap<>();
+
     public TrimNotes(NodeContext context, Shards shards) {
         this.context = context;
         DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
         shards.serve(NoteEmptied.class, this::noteEmptied);
-        shards.serve(
-                FindUnchanged.class,
-                (shard, request) -> completedFuture(new Stamped(request.stretches().stream()
-                        .mapToLong(stretch ->
-                                TrimNote.nothingThrough(shard, stretch, request.recoveries(), Position.START))
-                        .min()
-                        .orElse(Stamps.NONE))));
+        shards.serve(FindUnchanged.class, this::findUnchanged);
     }
 
     /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */
@@ -88,11 +94,42 @@ public final class TrimNotes {
         return done;
     }
 
+    /** A start passes over changes that are about to be trimmed, so their note is made now. A long survey goes on for later starts. */
+    private CompletableFuture<Stamped> findUnchanged(Shard shard, FindUnchanged request) {
+        Supplier<Stamped> unchanged = () -> new Stamped(request.stretches().stream()
+                .mapToLong(stretch -> TrimNote.nothingThrough(shard, stretch, request.recoveries(), Position.START))
+                .min()
+                .orElse(Stamps.NONE));
+        CompletableFuture<?> noted = request.stretches().stream()
+                .findFirst()
+                .<CompletableFuture<?>>map(stretch -> noteEarly(shard, stretch))
+                .orElse(completedFuture(null));
+        return Futures.within(context.loop(), EARLY_NOTE_MICROS, noted.handle((done, unreadable) -> true), false)
+                .thenApply(inTime -> unchanged.get());
+    }
+
+    private CompletableFuture<?> noteEarly(Shard shard, Stretch stretch) {
+        Feed feed = context.catalog().feed(stretch.view().feed());
+        if (feed == null || stretch.end() > shard.closedStamp()) {
+            return completedFuture(null);
+        }
+        Subject subject = subjectOf(shard, feed);
+        CompletableFuture<?> underWay = early.get(subject);
+        if (underWay != null) {
+            return underWay;
+        }
+        CompletableFuture<?> noted = note(shard, feed, stretch.end(), false);
+        early.put(subject, noted);
+        return noted.whenComplete((done, unreadable) -> early.remove(subject));
+    }
+
     /** Once the layouts are dropped, nothing could say any more which stream a trimmed change was in. */
     private CompletableFuture<LastChanges> noteEmptied(Shard shard, NoteEmptied request) {
         LastChanges unknown = new LastChanges(Position.endOf(request.since()), List.of());
         Feed feed = context.catalog().feed(request.feed());
-        if (feed == null || feed.layoutAt(request.since() + 1).version() != request.layout()) {
+        if (feed == null || feed.layout().version() < request.layout()) {
+            return Futures.refused(ErrorCode.BUSY, "Node " + context.self() + " has yet to hear of the feed's layouts.");
+        } else if (feed.layoutAt(request.since() + 1).version() != request.layout()) {
             return completedFuture(unknown);
         }
         int recoveries = context.catalog().recoveries().size();
@@ -110,13 +147,10 @@ public final class TrimNotes {
 
     /** Ends as soon as a note is proposed, or none is found to be needed. */
     private CompletableFuture<Newest> propose(Shard shard, Feed feed, long end, boolean isEmptied) {
-        int recoveries = context.catalog().recoveries().size();
-        Subject subject = new Subject(shard.id(), feed.identity(), recoveries);
-        Newest newest = Objects.requireNonNullElseGet(
-                proposed.get(subject),
-                () -> new Newest(TrimNote.in(shard, feed.id(), feed.identity(), recoveries), completedFuture(null)));
+        Subject subject = subjectOf(shard, feed);
+        Newest newest = newestOf(shard, feed, subject);
         TrimNote before = newest.note;
-        if (before != null && before.through() >= end) {
+        if (newest.reaches(end)) {
             return completedFuture(newest);
         }
         PartitionSet partitions = feed.partitionsOf(
@@ -130,9 +164,23 @@ public final class TrimNotes {
         return history.withLastTrimmed(partitions, sketch::takeTrimmed)
                 .thenCompose(after -> new Survey(context.loop(), shard.logs(), partitions, sketch::take)
                         .between(isEmptied ? end : after, end))
-                .thenApply(surveyed -> sketch.hasNews || isEmptied
-                        ? save(shard, feed, subject, sketch.toNote(recoveries, end))
-                        : newest);
+                .thenApply(surveyed -> {
+                    Newest meanwhile = newestOf(shard, feed, subject);
+                    return (sketch.hasNews || isEmptied) && !meanwhile.reaches(end)
+                            ? save(shard, feed, subject, sketch.toNote(subject.recoveries, end))
+                            : meanwhile;
+                });
+    }
+
+    private Subject subjectOf(Shard shard, Feed feed) {
+        return new Subject(shard.id(), feed.identity(), context.catalog().recoveries().size());
+    }
+
+    private Newest newestOf(Shard shard, Feed feed, Subject subject) {
+        return Objects.requireNonNullElseGet(
+                proposed.get(subject),
+                () -> new Newest(
+                        TrimNote.in(shard, feed.id(), feed.identity(), subject.recoveries), completedFuture(null)));
     }
 
     private Newest save(Shard shard, Feed feed, Subject subject, TrimNote note) {
@@ -168,19 +216,20 @@ public final class TrimNotes {
 
         /**
          * Takes each partition's last trimmed change for the feed's, and returns the stamp after which history must be read.
-         * If a move came before the last of them, it is unknown which streams had the earlier ones.
+         * When its earlier ones came is unknown, so each stream that had it before may have had one at the last moment.
          */
         long takeTrimmed(List<Position> trimmed) {
             long through = known;
+            long[] ends = feed.keptLayouts().stream()
+                    .mapToLong(Layout::since)
+                    .filter(end -> end > known)
+                    .toArray();
             for (Position last : trimmed) {
                 if (last.stamp() > known) {
                     add(last);
+                    addToEarlierStreams(last, ends);
                     through = Math.max(through, last.stamp());
                 }
-            }
-            Layout layout = feed.layoutAt(through);
-            if (through > known && layout.since() > known) {
-                floor = LATER.apply(floor, Position.endOf(layout.since()));
             }
             return through;
         }
@@ -204,6 +253,12 @@ public final class TrimNotes {
                     lasts.entrySet().stream()
                             .map(last -> new LastChange(last.getKey(), last.getValue()))
                             .toList());
+        }
+
+        private void addToEarlierStreams(Position last, long[] layoutEnds) {
+            for (int i = 0; i < layoutEnds.length && layoutEnds[i] < last.stamp(); i++) {
+                lasts.merge(feed.streamOf(last.partition(), layoutEnds[i]), Position.endOf(layoutEnds[i]), LATER);
+            }
         }
 
         private void add(Position change) {

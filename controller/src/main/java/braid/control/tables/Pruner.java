@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -161,7 +162,7 @@ public final class Pruner {
                         // A successor may have a note of inherited changes, which must not fall behind the layouts.
                         .filter(part -> part.trimmed != Stamps.NONE || part.range.since() != Stamps.NONE)
                         .map(part -> leaders.call(new NoteEmptied(part.range.shard(), feed.id(), oldestKept, since))
-                                .thenApply(note -> withoutInheritedFloor(feed, part, note)))
+                                .thenApply(note -> withoutInherited(feed, part, note)))
                         .toList()))
                 .thenCompose(notes -> context.host()
                         .worker(PlacementPlanner.WORKER)
@@ -171,13 +172,14 @@ public final class Pruner {
     }
 
     /** A successor cannot tell which streams had the changes before its beginning. Predecessors that still answer for those can. */
-    private static LastChanges withoutInheritedFloor(Feed feed, Part part, LastChanges note) {
-        long floor = note.floor().stamp();
-        boolean othersAnswer = floor != Stamps.NONE
-                && floor <= part.range.since()
-                && !feed.partitionsOf(View.WHOLE_FEED, feed.layout(), part.map.at(floor))
+    private static LastChanges withoutInherited(Feed feed, Part part, LastChanges note) {
+        Predicate<Position> othersAnswer = change -> change.stamp() != Stamps.NONE
+                && change.stamp() <= part.range.since()
+                && !feed.partitionsOf(View.WHOLE_FEED, feed.layout(), part.map.at(change.stamp()))
                         .containsKey(part.range.shard());
-        return othersAnswer ? new LastChanges(Position.START, note.lasts()) : note;
+        return new LastChanges(
+                othersAnswer.test(note.floor()) ? Position.START : note.floor(),
+                note.lasts().stream().filter(last -> !othersAnswer.test(last.position())).toList());
     }
 
     private static IntFunction<Position> lastChangesIn(List<LastChanges> notes) {

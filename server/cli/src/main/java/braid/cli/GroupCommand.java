@@ -301,8 +301,19 @@ final class GroupCommand {
         @Option(names = "--owner", required = true, description = "The owner, as 'braid token list' shows it.")
         String owner = "";
 
+        @Option(names = "--force", description = "Do it though the owner has no token yet.")
+        boolean force;
+
         @Override
         void run(BraidClient client) {
+            if (!force
+                    && client.await(client.tokens().list()).stream()
+                            .noneMatch(token -> !token.revoked() && token.owner().equals(owner))) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND,
+                        "No token has the owner '%s'; see 'braid token list'. If its token comes later, add --force."
+                                .formatted(owner));
+            }
             GroupView group = GroupView.of(client.await(client.groups().setOwner(name, owner)));
             output().print(group, "Group '%s' belongs to '%s'.".formatted(name, owner));
         }

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.model.ErrorCode;
 import static braid.cli.SecuredCluster.PATIENCE;
 import static braid.cli.SecuredCluster.assertRefused;
 import static braid.model.ErrorCode.ALREADY_EXISTS;
@@ -124,6 +125,24 @@ final class NativeSecurityTest extends SecuredFixture {
         cluster.revoke(key);
 
         tail.join().failedWith(UNAUTHENTICATED, "was revoked");
+    }
+
+    @Test
+    void aGroupGoesToAnOwnerWithoutATokenOnlyByForce(@TempDir Path folder) throws Exception {
+        Issued admin = cluster.token("treasury", List.of(new Right(Level.ADMIN, "*")));
+        String token = "--token-file=" + Files.writeString(folder.resolve("token"), admin.secret());
+        String ca = "--ca=" + cluster.ca();
+        Shell shell = new Shell(cluster.nodes.servers());
+        cluster.admin.groups().declare("payouts", "orders", Start.latest()).join();
+
+        shell.run("group", "set", "payouts", "--owner=tresury", ca, token)
+                .failedWith(ErrorCode.NOT_FOUND, "No token has the owner 'tresury'");
+
+        assertThat(cluster.admin.groups().show("payouts").join().group().owner()).isEmpty();
+        shell.run("group", "set", "payouts", "--owner=treasury", ca, token).succeeded();
+        shell.run("group", "set", "payouts", "--owner=later", "--force", ca, token).succeeded();
+        assertThat(cluster.admin.groups().show("payouts").join().group().owner()).isEqualTo("later");
+        cluster.admin.groups().drop("payouts").join();
     }
 
     @Test

@@ -77,15 +77,13 @@ final class OldDisks {
         }
         awaitHealth();
         write();
-        long tickMicros = returning.node().context().tickMicros();
         boolean holdsAShard = returning.node().shards().all().stream().anyMatch(shard -> shard.id() != Catalog.SHARD);
 
         cluster.nodes.forEach(node -> node.host.crash());
         Snapshot old = cluster.pick(snapshots);
         SimDisk.Image latest = returning.host.disk().copy();
-        // An entry is dated at the end of the tick in which it is made.
         check(
-                passesForABackup(old.image, old.taken.plusNanos(tickMicros * 1000)),
+                passesForABackup(old.image, old.taken),
                 "A snapshot was refused as newer than it is",
                 old.taken);
         check(

@@ -53,7 +53,7 @@ public final class SimWriter {
                     unanswered--;
                     Loss loss = cluster.history.loss();
                     if (loss != null && refusal.code() == ErrorCode.WRITER_FORGOTTEN) {
-                        loss.onWriterTold(write);
+                        loss.onWriterTold(write, refusal.getMessage());
                     } else if (!refusal.isRetryable()) {
                         onRefused.accept(refusal.code());
                     }

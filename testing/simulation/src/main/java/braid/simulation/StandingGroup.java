@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.client.Batch;
 import static braid.model.Invariants.check;
 
 import braid.client.BraidClient;
@@ -88,13 +89,19 @@ final class StandingGroup {
                 .orElse(0L);
     }
 
+    /** A reader can get empty batches before its error, so it reads on to a change, a hand-off or the end. */
     private boolean hasExpired(Cursor checkpoint) {
-        try (Reader reader =
-                world.await(client.openReader(ReadOptions.feed(feed.name()).from(Start.after(checkpoint))))) {
+        try (Reader reader = world.await(client.openReader(
+                ReadOptions.feed(feed.name()).from(Start.after(checkpoint)).untilNow()))) {
             boolean[] answered = {false};
             return isRefused(() -> cluster.await(
-                    "a stream to answer", () -> answered[0] = answered[0] || reader.poll() != null, cluster::toString));
+                    "a stream to answer", () -> answered[0] = answered[0] || hasGoneOn(reader), cluster::toString));
         }
+    }
+
+    private static boolean hasGoneOn(Reader reader) {
+        Batch batch = reader.poll();
+        return reader.isFinished() || (batch != null && (!batch.changes().isEmpty() || batch.handOff() != null));
     }
 
     private static boolean isRefused(Runnable request) {

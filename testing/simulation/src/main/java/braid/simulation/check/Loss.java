@@ -19,11 +19,12 @@ import java.util.TreeMap;
  * What they take stays lost, and whoever wrote or read it is told.
  */
 public final class Loss {
-    /** The error of a write to a slot, while these shards were open. */
-    private record Notice(String writer, long slot, long at, Owners owners) {
+    /** The error of a write to a slot, while these shards were open. A writer that has an old map may be told of another shard by name. */
+    private record Notice(String writer, long slot, long at, Owners owners, String error) {
         boolean concerns(Write lost) {
             return owners.shardAt(slot) == owners.shardAt(lost.slot())
-                    || (lost.savedAmong != null && lost.savedAmong.contains(slot));
+                    || (lost.savedAmong != null && lost.savedAmong.contains(slot))
+                    || error.startsWith("Shard " + lost.savedIn + " ");
         }
     }
 
@@ -75,13 +76,16 @@ public final class Loss {
     }
 
     /** A writer has been told that the shard of a write has lost some of its earlier ones. */
-    public void onWriterTold(Write write) {
+    public void onWriterTold(Write write, String error) {
         notices.add(new Notice(
-                write.writer, write.slot(), history.now(), history.shards().now()));
+                write.writer, write.slot(), history.now(), history.shards().now(), error));
     }
 
     /** An operator has got a write out of the folder of a node that a recovery had left out. */
     public void onSalvaged(Write write, Position position) {
+        if (write.savedIn < 0) {
+            write.savedIn = write.shardAt(position.stamp());
+        }
         salvaged.computeIfAbsent(write, first -> new HashSet<>()).add(position);
     }
 
@@ -153,6 +157,15 @@ public final class Loss {
     BitSet shards() {
         BitSet shards = new BitSet();
         keptByShard.keySet().stream().filter(shard -> shard >= 0).forEach(shards::set);
+        return shards;
+    }
+
+    /** Returns those of them that may have lost a write which anybody has seen there. */
+    BitSet shardsWithLosses() {
+        BitSet shards = new BitSet();
+        history.writes().stream()
+                .filter(write -> write.savedIn >= 0 && mayTake(write))
+                .forEach(write -> shards.set(write.savedIn));
         return shards;
     }
 

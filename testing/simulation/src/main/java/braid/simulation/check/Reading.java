@@ -245,7 +245,7 @@ public final class Reading {
         // A stream that needs the shards no more is served until they are recovered: their nodes may yet return.
         boolean predatesRecovery = reached != null
                 && hasGivenAway(feed, loss.shards(), reached)
-                && !loss.wasAnyRecoveredBefore(loss.shards(), openedAt);
+                && !loss.wasAnyRecoveredBefore(loss.shardsWithLosses(), openedAt);
         require(
                 toldUnsafe || (endedAtNow ? !loss.hasEndedBefore(openedAt) || predatesRecovery : abandoned),
                 "A reader of lost changes was not told",

@@ -244,7 +244,7 @@ class ClientHistoryTest {
         deliver(first, second, lost);
         history.gave(cursorAt(lost), reading);
         loss.onHistoryEnded();
-        loss.onWriterTold(lost);
+        loss.onWriterTold(lost, "Shard 0 was restored");
         stampsLater = 5;
     }
 

@@ -24,21 +24,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node can tell a rollback of all disks from a power cut, but a reader's cursor can. */
 final class RollbackAlarmTest extends Story {
-    private List<SimDisk.Image> snapshot;
-
     @BeforeEach
-    void takeASnapshot() {
+    void startACluster() {
         start(3, 2, 20, 1);
-        snapshot = backUp();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theDoctorReportsARollbackThatACursorHasShownUntilItIsAnnounced(boolean wasRestoredBefore) {
         if (wasRestoredBefore) {
-            restore(snapshot, Duration.ZERO);
-            snapshot = backUp();
+            restore(backUp(), Duration.ZERO);
         }
+        List<SimDisk.Image> snapshot = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         Cursor lost = writeAndRead();
         cluster.nodes.forEach(node -> node.host.kill());
         cluster.nodes.forEach(node -> node.host.disk().restore(snapshot.get(node.id())));
@@ -56,6 +53,7 @@ final class RollbackAlarmTest extends Story {
 
     @Test
     void aCursorThatANamedRestoreHasLostRaisesNoAlarm() {
+        List<SimDisk.Image> snapshot = backUp();
         Cursor lost = writeAndRead();
         restore(snapshot, Duration.ZERO);
 
@@ -66,6 +64,7 @@ final class RollbackAlarmTest extends Story {
 
     @Test
     void aCursorFromAnEarlierRestoreOfTheSameBackupRaisesNoAlarm() {
+        List<SimDisk.Image> snapshot = backUp();
         restore(snapshot, Duration.ZERO);
         Cursor lost = writeAndRead();
         restore(snapshot, Duration.ZERO);
@@ -82,14 +81,31 @@ final class RollbackAlarmTest extends Story {
         return changes.get(changes.size() - 1).cursor();
     }
 
+    @Test
+    void aCursorThatAReaderHasMadeUpRaisesNoAlarmThoughNodesHaveRestartedInTurn() {
+        for (SimNode node : cluster.nodes) {
+            node.host.kill();
+            node.restart();
+            awaitHealth();
+        }
+
+        assertIsRefused(madeUpFrom(writeAndRead()));
+
+        assertThat(isAlarmed()).isFalse();
+    }
+
     @ExpectedToFail
     void aCursorThatAReaderHasMadeUpRaisesNoAlarm() {
-        Cursor real = writeAndRead();
-        Lineage madeUp = real.lineage().withEpoch(real.lineage().leaderEpoch() + 1);
+        backUp();
 
-        assertIsRefused(new Cursor(real.feedIdentity(), real.stream(), real.position(), madeUp));
+        assertIsRefused(madeUpFrom(writeAndRead()));
 
         assertThat(isAlarmed()).as(ExpectedToFail.SYMPTOM).isFalse();
+    }
+
+    private static Cursor madeUpFrom(Cursor real) {
+        Lineage other = real.lineage().withEpoch(real.lineage().leaderEpoch() + 1);
+        return new Cursor(real.feedIdentity(), real.stream(), real.position(), other);
     }
 
     private void assertIsRefused(Cursor cursor) {

@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.ExpectedToFail;
+import braid.protocol.AdminProtocol.Shape;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
 import braid.simulation.SimReader;
@@ -148,10 +149,22 @@ class ExpiryTest extends Story {
         assertThat(readToEnd(reader(stream).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
-    @ExpectedToFail
+    @Test
     void aPrefixFeedsCursorOutlivesOtherKeysThoughARestoreFollowsTheirTrim() {
+        assertThat(refusalAfterATrimOfOtherKeysAndARestore(false)).isNull();
+    }
+
+    @ExpectedToFail
+    void aResizedPrefixFeedsCursorOutlivesOtherKeysThoughARestoreFollowsTheirTrim() {
+        assertThat(refusalAfterATrimOfOtherKeysAndARestore(true)).as(ExpectedToFail.SYMPTOM).isNull();
+    }
+
+    private Throwable refusalAfterATrimOfOtherKeysAndARestore(boolean isResized) {
         cluster.createTable("stock", 1, "/");
         cluster.createFeed("mine", List.of("stock"), List.of("mine/"), 1);
+        if (isResized) {
+            world.await(cluster.operator.admin().reshape("mine", new Shape.Resize(2)));
+        }
         world.await(cluster.operator.writer().put("stock", "mine/1", "read"));
         Cursor cursor = read(ReadOptions.feed("mine").untilNow()).get(0).cursor();
         ReadOptions onward = ReadOptions.feed("mine").from(Start.after(cursor)).untilNow();
@@ -166,7 +179,7 @@ class ExpiryTest extends Story {
                 .satisfiesAnyOf(
                         none -> assertThat(none).isNull(),
                         why -> assertThat(why).hasMessageContaining("retention has removed"));
-        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
+        return refusal;
     }
 
     private void saveAndLetExpire(String key) {

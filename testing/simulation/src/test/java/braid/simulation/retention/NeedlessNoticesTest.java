@@ -48,7 +48,7 @@ class NeedlessNoticesTest extends Story {
         assertThat(isTold(ReadOptions.feed("changes").streams(0))).isTrue();
     }
 
-    @ExpectedToFail
+    @Test
     void aPrefixFeedsReaderIsNotToldOfOtherKeysThatAreAboutToBeTrimmed() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(400)), SMALL), 1, 1);
         cluster.createTable("stock", 1, "/");
@@ -57,12 +57,12 @@ class NeedlessNoticesTest extends Story {
         pass(440);
 
         for (int second = 0; second < 30; second++) {
-            assertThat(isTold(ReadOptions.feed("first"))).as(SYMPTOM).isFalse();
+            assertThat(isTold(ReadOptions.feed("first"))).isFalse();
             pass(1);
         }
     }
 
-    @ExpectedToFail
+    @Test
     void anIdleStreamsReaderIsNotToldOfWhatASuccessorHasInheritedForAnother() {
         var tuning = Simulation.tuning(4_096, 4, 1_024, 64 << 10, 0, 0).withMoves(new Moves(true, 5_000_000));
         start(new Plan(3, 1, keeping(RETENTION), tuning), 40, 4);
@@ -78,7 +78,18 @@ class NeedlessNoticesTest extends Story {
         await(() -> cluster.prunedThrough(changes.id()) >= last);
         pass(1);
 
-        assertThat(isTold(ReadOptions.feed("changes").streams(3))).as(SYMPTOM).isFalse();
+        assertThat(isTold(ReadOptions.feed("changes").streams(3))).isFalse();
+    }
+
+    @Test
+    void aStreamsReaderIsNotToldOfWhatItsPartitionHadAfterItLeft() {
+        start(new Plan(3, 1, keeping(RETENTION), SMALL), 4, 2);
+        world.await(move(keyOfStream(0), 1));
+        save(keyOfStream(0));
+        pass(20);
+
+        assertThat(isTold(ReadOptions.feed("changes").streams(0))).isFalse();
+        assertThat(isTold(ReadOptions.feed("changes").streams(1))).isTrue();
     }
 
     private boolean isTold(ReadOptions options) {

@@ -74,7 +74,7 @@ class StaleTrimNoteTest extends Story {
         assertThat(readToEnd(reader(1).after(cursor)).failure()).isNull();
     }
 
-    @ExpectedToFail
+    @Test
     void anIdleCursorOutlivesATrimByALeaderThatHasNotHeardOfAMove() {
         keepCatalogFrom(List.of(leaderOf(3)));
         trimPastAMove();
@@ -83,7 +83,7 @@ class StaleTrimNoteTest extends Story {
         Throwable end = catchThrowable(
                 () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
         assertThat(end).hasMessageFindingMatch("reached a hand-off|retention has removed its layouts");
-        assertThat(end).as(ExpectedToFail.SYMPTOM).hasMessageContaining("reached a hand-off");
+        assertThat(end).hasMessageContaining("reached a hand-off");
     }
 
     private void trimPastAMove() {

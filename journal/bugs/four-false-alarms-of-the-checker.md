@@ -1,0 +1,12 @@
+# The simulation's checker gave four false alarms
+
+**Found by** fresh seeds on 0.7.0, and one later. Braid was right in each.
+
+| Seed | The checker's mistake | What it does now |
+| --- | --- | --- |
+| 710000644 | It placed a writer's error by the newest map, though the writer routed by an old one and the error named the lost write's shard. | An error that names that shard counts too. |
+| 710001367 | For a Kafka write that nobody had read, it guessed the present shard, a successor that rightly went on until its predecessor was recovered. | It takes the shard from the salvaged position. |
+| 720001206 with `--moves` | It wanted an error from a reader that had finished before any shard with a loss was recovered, since shards without one had been. | Only shards that may have lost a known write count. |
+| 2 with `--moves` and erasures | `StandingGroup` took an empty first batch for a readable cursor. | It reads on to a change, a hand-off or the end. So the coordinator must tell of more expiries than before. |
+
+**Test.** The first three seeds fail on 0.7.0, and pass there with only the checker replaced.
