@@ -1,4 +1,4 @@
-# An approved stop beside a cut makes most nodes refuse clients (open)
+# An approved stop beside a cut made most nodes refuse clients
 
 **Found by** an independent test on real processes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A node sends all clients away once it reaches no majority of any one shard, and `safe-to-stop` looks only at the links among a shard's voters.
 
-**Fix.** None yet, but the doctor now names the first cut. To try: turn away only the requests for that shard.
+**Fix.** One replica that is in touch is enough to serve a shard: it has the pages, and passes writes on by a detour. So a node that reaches such a replica, and gets the leader's answer through it, keeps its clients. The doctor names the first cut.
 
-**Cost.** None.
+**Cost.** A node that reaches only a replica which is itself cut off sends its clients away up to 1 s later.
 
-**Test.** `ReachTest.mostServeThoughANodeStopsWhoseNeighbourIsCutFromTheOtherSet`, expected to fail.
+**Test.** `ReachTest.mostServeThoughANodeStopsWhoseNeighbourIsCutFromTheOtherSet`.

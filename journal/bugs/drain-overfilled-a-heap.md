@@ -10,6 +10,6 @@ already give. The status names the heap that is too small.
 
 **Cost.** Such a drain waits, and a lost copy is not rebuilt, until a heap grows or a node is added.
 
-**Left.** With `cluster.moves=true`, the nodes of a move's new shards are chosen without regard to their heaps. Only copies are bounded. `SmallHeapMovesTest` shows it, and is expected to fail.
+**With moves** the nodes of new shards were at first still chosen without regard to their heaps. Now no planned move gives a node other nodes' slots beyond that room. Ended shards count until they are gone. An operator's own move is not checked.
 
-**Test.** `TableRoomTest.aNodeIsGivenNoMoreReplicasThanItsHeapHoldsThePartitionsOf`.
+**Test.** `TableRoomTest.aNodeIsGivenNoMoreReplicasThanItsHeapHoldsThePartitionsOf` and `SmallHeapMovesTest`.

@@ -1,5 +1,6 @@
 package braid.peer;
 
+import java.util.concurrent.CompletableFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
@@ -16,7 +17,7 @@ import java.util.function.IntFunction;
 
 /**
  * Says when clients would be better served by another node: this one is cut from the majority of some shard, and either
- * another node still reaches that shard's leader, or this one has lost most of the cluster. A shard that is down for
+ * only other nodes still reach that shard's leader, or this one has lost most of the cluster. A shard that is down for
  * everyone is no reason to send clients away, since they may not need it.
  *
  * <p>A node that wakes from a long pause sends them away too, for a moment. What lies in its sockets and queues may be
@@ -30,6 +31,9 @@ public final class IsolationCheck {
 
     /** For how long another node's word holds. */
     private static final int LOOKS_A_WITNESS_LASTS = 20;
+
+    /** Time to find the way to a leader through its follower. */
+    private static final long DETOUR_MICROS = 1_000_000;
 
     /** So many nodes, this one among them, stand for the cluster. */
     private static final int SAMPLE = 9;
@@ -178,13 +182,23 @@ public final class IsolationCheck {
             asking = true;
             Futures.whenDone(
                     context.loop(),
-                    context.leaders().callThrough(pick(witnesses), question.apply(shard)),
-                    answered -> {
+                    context.leaders().callThrough(pick(witnesses), question.apply(shard)).thenCompose(answered -> isServedByAReplica(shard)),
+                    isServed -> {
                         asking = false;
-                        witnessLooksLeft = LOOKS_A_WITNESS_LASTS;
+                        witnessLooksLeft = isServed ? witnessLooksLeft : LOOKS_A_WITNESS_LASTS;
                     },
                     refusal -> asking = false);
         }
+    }
+
+    /** One replica that is in touch with the others is enough: it serves readers, and passes writes on. */
+    private CompletableFuture<Boolean> isServedByAReplica(int shard) {
+        boolean reachesOne = context.catalog().replicasOf(shard).stream()
+                .anyMatch(node -> node != context.self() && context.peers().isReachable(node));
+        return reachesOne
+                ? Futures.retrying(context.loop(), DETOUR_MICROS, () -> context.leaders().callOnce(question.apply(shard)))
+                        .handle((answer, refusal) -> refusal == null)
+                : CompletableFuture.completedFuture(false);
     }
 
     private BraidException refusal(List<Integer> shards) {

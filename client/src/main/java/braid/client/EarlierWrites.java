@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.Stamps;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -68,9 +69,9 @@ final class EarlierWrites {
 
     /** Returns the ancestry for an opened session's batches, or null while it finds out. */
     @Nullable
-    Integer vouchFor(ProducerSession session) {
+    Integer vouchFor(ProducerSession session, ShardRange slots) {
         int lastRecovery = session.lastRecovery();
-        List<Mark> own = in(session.range);
+        List<Mark> own = in(slots);
         List<Mark> unsure = own.stream()
                 .filter(mark -> mark.survived == null || mark.survived != lastRecovery)
                 .toList();
@@ -78,7 +79,7 @@ final class EarlierWrites {
         if (!unsure.isEmpty()) {
             return null;
         }
-        return own.isEmpty() ? Batch.ANY_ANCESTRY : Batch.ancestryOf(session.began(), lastRecovery);
+        return own.isEmpty() && session.began() == Stamps.NONE ? Batch.ANY_ANCESTRY : Batch.ancestryOf(session.began(), lastRecovery);
     }
 
     private List<Mark> in(ShardRange slots) {

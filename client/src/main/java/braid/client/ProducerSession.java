@@ -272,6 +272,11 @@ final class ProducerSession {
         return began;
     }
 
+    /** Returns whether its shard is another than the one that the writer knew by that number. */
+    boolean isMisplaced() {
+        return began != range.since();
+    }
+
     /** Returns, once, whether the shard has turned out to begin at another stamp. Its move was then made again. */
     boolean takeNewBeginning() {
         boolean found = hasBegunAnew;

@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.protocol.WriteProtocol.GetRoutes;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Link;
@@ -264,11 +266,26 @@ final class ProducerSessions implements EndedSessions.Successors {
         if (session.ancestry != null || !session.inheritedLosses.isEmpty() || !session.isOpened()) {
             return false;
         }
-        if (session.takeNewBeginning()) {
-            earlier.doubt(session.range);
+        ShardRange slots = session.isMisplaced() ? presentSlotsOf(session) : session.range;
+        if (slots == null) {
+            doubtsShards.accept(GetRoutes.NO_SHARD);
+            return true;
         }
-        session.ancestry = earlier.vouchFor(session);
+        if (session.takeNewBeginning()) {
+            earlier.doubt(slots);
+        }
+        session.ancestry = earlier.vouchFor(session, slots);
         return session.ancestry == null;
+    }
+
+    /** After a restore, a number can stand for a shard with other slots. Returns null until the writer has heard which. */
+    private @Nullable ShardRange presentSlotsOf(ProducerSession session) {
+        return shards.ranges.contains(session.range)
+                ? null
+                : shards.ranges.stream()
+                        .filter(range -> range.shard() == session.range.shard())
+                        .findFirst()
+                        .orElse(session.range);
     }
 
     /** Returns how many bytes of changes were sent since the last call. */
@@ -343,7 +360,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private void watch() {
         watching = false;
         ended.advance();
-        if (!ended.all().isEmpty()) {
+        if (!ended.all().isEmpty() || busy.stream().anyMatch(ProducerSession::isMisplaced)) {
             wantsToSend.run();
         }
         forgetIdle();

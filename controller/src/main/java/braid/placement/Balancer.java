@@ -155,17 +155,17 @@ public final class Balancer {
             return context.host()
                     .worker(PlacementPlanner.WORKER)
                     .submit(() -> present.next(reading))
-                    .thenCompose(moves -> start(moves, reading));
+                    .thenCompose(moves -> start(moves, reading, census));
         });
     }
 
     /** One that is refused does not hold up the others. A later reading calls for it again. */
-    private CompletableFuture<?> start(List<Move> moves, Reading basis) {
+    private CompletableFuture<?> start(List<Move> moves, Reading basis, Census census) {
         return Futures.all(moves.stream()
                 .map(move -> mover.requireFit(move.successors())
                         .thenCompose(fits -> editor.edit(draft -> {
                             noteNodes();
-                            if (nodes.equals(basis.nodes()) && room.mostSlots() >= basis.mostSlots()) {
+                            if (nodes.equals(basis.nodes()) && room.mostSlots() >= basis.mostSlots() && TableRoom.haveHeapsFor(move.successors(), catalog, census.reports())) {
                                 mover.plan(draft, move.ending(), move.successors(), move.reason());
                             }
                         }))

@@ -122,10 +122,10 @@ public final class ReplicaAssigner {
                                 node -> census.isUp(node) && census.canSave(node),
                                 shard -> canBeCopied(shard, census),
                                 stalled,
-                                TableRoom.mostReplicas(catalog, census.reports()));
-                    })
+                                TableRoom.mostReplicas(catalog, census.reports()))
                     .thenCompose(
-                            plan -> editor.edit(draft -> carryOut(draft, plan)).thenCompose(done -> startMoves(plan)));
+                            plan -> editor.edit(draft -> carryOut(draft, plan)).thenCompose(done -> startMoves(plan, census)));
+                    });
         });
     }
 
@@ -207,16 +207,16 @@ public final class ReplicaAssigner {
         return context.loop().nowMicros() < headStartUntil ? draining : Set.of();
     }
 
-    private CompletableFuture<Done> startMoves(Plan plan) {
+    private CompletableFuture<Done> startMoves(Plan plan, Census census) {
         CompletableFuture<Done> all = completedFuture(new Done());
         for (Wanted wanted : plan.moves) {
-            all = all.thenCompose(earlier -> startMove(wanted, plan));
+            all = all.thenCompose(earlier -> startMove(wanted, plan, census));
         }
         return all;
     }
 
     /** A shard that can never pass its partitions on is copied instead. */
-    private CompletableFuture<Done> startMove(Wanted wanted, Plan plan) {
+    private CompletableFuture<Done> startMove(Wanted wanted, Plan plan, Census census) {
         Holding basis = Holding.at(wanted.id(), wanted.shard().nodes());
         List<Integer> target = wanted.successors().get(0).nodes();
         CompletableFuture<Boolean> canMove = !wanted.needsMove()
@@ -228,7 +228,7 @@ public final class ReplicaAssigner {
                                 ? completedFuture(false)
                                 : CompletableFuture.failedFuture(error));
         return canMove.thenCompose(byMove -> editor.edit(draft -> {
-            if (!plan.members.equals(List.copyOf(catalog.members())) || !basis.equals(catalog.holding(basis.shard()))) {
+            if (!plan.members.equals(List.copyOf(catalog.members())) || !basis.equals(catalog.holding(basis.shard())) || !TableRoom.haveHeapsFor(wanted.successors(), catalog, census.reports())) {
                 return;
             }
             if (byMove) {

@@ -1,5 +1,11 @@
 package braid.placement;
 
+import org.jspecify.annotations.Nullable;
+import braid.catalog.RangeMove.Successor;
+import braid.catalog.RangeMove;
+import braid.model.ShardMap;
+import java.util.stream.Stream;
+import java.util.List;
 import static braid.shard.write.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
 import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
 import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
@@ -62,6 +68,54 @@ public final class TableRoom {
                 .collect(Collectors.toMap(
                         Member::node,
                         member -> PartitionHeap.roomForCopiesIn(member.card(), catalog) * replicas / written));
+    }
+
+    /**
+     * Returns whether the nodes that gain slots by a move have room for their written partitions. Ended shards count
+     * until they are gone.
+     */
+    static boolean haveHeapsFor(List<Successor> successors, CatalogCopy catalog, Collection<Report> reports) {
+        ShardMap map = catalog.shardMap();
+        long written = reports.stream().mapToLong(Report::writtenPartitions).sum();
+        double slots = reports.stream()
+                .flatMap(report -> report.replicas().stream())
+                .flatMap(replica -> Stream.ofNullable(map.range(replica.shard())))
+                .mapToDouble(range -> range.to() - range.from())
+                .sum();
+        List<Successor> coming = Stream.concat(
+                        catalog.all(RangeMove.UNDER_WAY, "").stream()
+                                .flatMap(move -> move.successors().stream())
+                                .filter(next -> map.range(next.shard()) == null),
+                        successors.stream())
+                .toList();
+        return written == 0
+                || reports.stream()
+                        .filter(report -> gainsSlots(report.node(), successors, catalog))
+                        .allMatch(report -> holds(
+                                catalog.member(report.node()),
+                                report.writtenPartitions() + slotsOf(report.node(), coming) * written / slots,
+                                catalog));
+    }
+
+    private static boolean holds(@Nullable Member member, double partitions, Catalog catalog) {
+        return member == null
+                || member.card().heapBytes() == 0
+                || partitions <= PartitionHeap.roomForCopiesIn(member.card(), catalog);
+    }
+
+    private static boolean gainsSlots(int node, List<Successor> successors, CatalogCopy catalog) {
+        long[] had = {0};
+        successors.forEach(next -> catalog.shardMap().now().forEachIn(next.from(), next.to(), (shard, from, to) -> {
+            had[0] += catalog.replicasOf(shard).contains(node) ? to - from : 0;
+        }));
+        return slotsOf(node, successors) > had[0];
+    }
+
+    private static double slotsOf(int node, List<Successor> successors) {
+        return successors.stream()
+                .filter(next -> next.nodes().contains(node))
+                .mapToDouble(next -> next.to() - next.from())
+                .sum();
     }
 
     /** Returns the problem of a cluster that refuses first writes to partitions. */

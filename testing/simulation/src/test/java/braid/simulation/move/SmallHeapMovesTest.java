@@ -1,5 +1,7 @@
 package braid.simulation.move;
 
+import braid.catalog.Catalog;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig.Moves;
@@ -15,7 +17,6 @@ final class SmallHeapMovesTest extends Story {
     private static final long HEAP = 4 << 20;
 
     @Test
-    @ExpectedToFail
     void aMoveGivesANodeNoMorePartitionsThanItsHeapHolds() {
         start(new SimCluster.Plan(6, 12, Policy.DEFAULT, Tuning.DEFAULT.withMoves(Moves.ON)), 1_000_000, 1);
         for (int part = 0; part < 12; part++) {
@@ -35,6 +36,13 @@ final class SmallHeapMovesTest extends Story {
         long written = node(0).node().shards().writtenPartitions();
         node(0).host.setHeapBytes(node(1).host.heapBytes());
         node(0).restart();
-        assertThat(written).as(ExpectedToFail.SYMPTOM).isLessThan(most);
+        assertThat(written).isLessThan(most);
+        pass(60);
+        assertThat(List.of(3, 4, 5)).allMatch(this::takesNoWrites);
+    }
+
+    private boolean takesNoWrites(int node) {
+        var catalog = leaderOf(Catalog.SHARD).node().context().catalog();
+        return catalog.shardMap().now().shards().stream().noneMatch(shard -> catalog.replicasOf(shard).contains(node));
     }
 }

@@ -115,9 +115,9 @@ class WritersAcrossMovesTest extends Story {
         assertThat(isToldAtItsNextWrite(false)).isTrue();
     }
 
-    @ExpectedToFail
+    @Test
     void aWriterHearsOfItsLossAtItsNextWriteThoughTwoRestoresGaveANumberTwice() {
-        assertThat(isToldAtItsNextWrite(true)).as(SYMPTOM).isTrue();
+        assertThat(isToldAtItsNextWrite(true)).isTrue();
     }
 
     /** A restore undoes a split and a write to its upper half. The shard then moves whole, and the writer writes to the lower half. */

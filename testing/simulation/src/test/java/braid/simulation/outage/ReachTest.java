@@ -1,5 +1,13 @@
 package braid.simulation.outage;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.testing.SimHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.ExpectedToFail;
@@ -50,7 +58,7 @@ final class ReachTest extends Story {
         assertThat(everInTrouble).isEmpty();
     }
 
-    @ExpectedToFail
+    @Test
     void mostServeThoughANodeStopsWhoseNeighbourIsCutFromTheOtherSet() {
         List.of(0, 1, 2)
                 .forEach(other -> network.cut(node(3).name(), node(other).name()));
@@ -58,7 +66,31 @@ final class ReachTest extends Story {
         node(4).host.kill();
         pass(5);
 
-        assertThat(everInTrouble).as(ExpectedToFail.SYMPTOM).containsOnly(3);
+        assertThat(everInTrouble).containsOnly(3);
+        SimHost host = cluster.newHost("knows-the-first-set");
+        List.of(3, 4, 5).forEach(other -> network.cut(host.name(), node(other).name()));
+        BraidClient client = cluster.client(host);
+        cluster.createTable("stock", 100, "");
+        IntStream.range(0, 50).forEach(i -> world.await(client.writer().put("stock", "key" + i, "value")));
+        List<Change> read = new ArrayList<>();
+        try (Reader reader = world.await(client.openReader(ReadOptions.feed("stock").untilNow()))) {
+            await(() -> {
+                Batch batch = reader.poll();
+                read.addAll(batch == null ? List.of() : batch.changes());
+                return reader.isFinished();
+            });
+        }
+        assertThat(read).hasSize(50);
+    }
+
+    @Test
+    void thoseThatReachOnlyAReplicaWhichIsCutOffItselfDo() {
+        List.of(3, 4).forEach(other -> network.cut(node(0).name(), node(other).name()));
+        List.of(3, 4).forEach(other -> network.cut(node(5).name(), node(other).name()));
+        pass(6);
+
+        assertThat(everInTrouble).containsOnly(0, 5);
+        network.heal();
     }
 
     private void assertOnlyOneInTrouble(int id) {
