@@ -22,3 +22,5 @@ If a key has any other change, or retention hides some, it saves nothing until t
 
 **Left.** A write during the `put` is not seen, since Braid has no conditional write. Lines of `--all` are not compared. This fix made [a repeated `put` lose changes](repeated-put-skipped-salvaged-changes.md).
 A write that was retried across the recovery counts as a newer change of its key, and one without a key is saved again.
+
+**Why a concurrent write can still be replaced (open).** The comparison and the saving are two requests, so no client can keep a write from coming between. Writing the newer value once more has the same gap, and gives its readers a change twice. Only the shard's leader can join the two steps. It knows each partition's last stamp, but not each key's. A condition on the partition would never be met in a busy one, and one on the key would read history on the write path. That is a conditional write, a new feature, and was not built.

@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.shard.Registers;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.link.Futures;
@@ -15,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class ValueLosses {
     private ValueLosses() {}
 
-    /** Returns for each table the stamp up to which values may be lost, whether or not a flush has noted that yet. */
+    /** Returns for each table the stamp up to which values may be lost, whether or not a flush has noted that yet. The whole log counts. */
     public static CompletableFuture<TableStamps> in(Shard shard) {
         Map<Integer, Long> byTable = new HashMap<>();
+        Registers logged = new Registers(shard.loggedRegisters(""));
         return Futures.all(TableValues.tablesIn(shard).stream()
                         .map(table -> new TableValues(shard, table))
                         .map(values -> values.lastTrimmed().thenAccept(trimmed -> {
-                            Listing listing = values.listing();
+                            Listing listing = TableValues.listingIn(logged, values.table());
                             boolean isUnnoted = listing != null && listing.through() < trimmed;
                             byTable.put(values.table(), isUnnoted ? trimmed : notedIn(listing));
                         }))

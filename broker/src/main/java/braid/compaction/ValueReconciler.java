@@ -81,11 +81,13 @@ final class ValueReconciler implements Shards.Observer {
         ownersIn(shard).forEach(owner -> folder.filesOf(owner).forEach(folder::delete));
     }
 
+    /** After a restart, the entry that replaced some deleted files may not be known to be committed. Its own files then count. */
     @Override
     public boolean lacksFiles(Shard shard) {
         return folder.unsettled().stream()
                 .anyMatch(owner -> owner.shard() == shard.id()
-                        && !lackingOf(new TableValues(shard, owner.table())).isEmpty());
+                        && !lackingOf(new TableValues(shard, owner.table())).isEmpty())
+                && !TableValues.loggedFilesIn(shard).stream().allMatch(file -> folder.hasSound(file.name()));
     }
 
     /** It passes over a file that the leader lacks too, or that has no room, since the shard may need this replica to go on. */

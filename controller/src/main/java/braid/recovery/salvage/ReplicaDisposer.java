@@ -1,5 +1,6 @@
 package braid.recovery.salvage;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -421,7 +422,7 @@ public final class ReplicaDisposer {
         return presentLeader(shard, census)
                 .or(() -> holders.stream()
                         .filter(any -> 2 * holders.size() > othersOf(shard).size())
-                        .findFirst());
+                        .min(Comparator.comparing(node -> census.lacksHistory(node, shard))));
     }
 
     private Optional<Integer> presentLeader(int shard, Census census) {
