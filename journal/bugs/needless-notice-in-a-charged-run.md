@@ -6,7 +6,7 @@
 
 **Cause.** A busy leader had trimmed past the feed's first move without a note. The next note then knew only each partition's last change, and gave every stream the same floor, also those that came later. The floor went into the stream's horizon when the layouts were dropped. A shard whose copy of the catalog was behind answered the pruner with such a floor too.
 
-**Fix.** Each stream that had a trimmed partition gets the end of its time with it, and no other stream gets anything. A shard that does not know a layout yet refuses, so the layouts are dropped later. A start has the note of a coming trim made at once, and asks the index about the last layout. A note that needs only the first layout outlasts a restore. [The options](../trim-notice.md#what-stays-inexact) are with the design.
+**Fix.** Each stream that had a trimmed partition gets the end of its time with it, and no other stream gets anything. A shard that does not know a layout yet is sent the feed. To wait for it was tried first, and let one node that heard no news stop all pruning. A start has the note of a coming trim made at once, and asks the index about the last layout. A note that needs only the first layout outlasts a restore. [The options](../trim-notice.md#what-stays-inexact) are with the design.
 
 **Cost.** A start at the earliest of a prefix feed, or of a feed that has moved, asks each trimmed shard once more, and can wait 1 s for a note.
 

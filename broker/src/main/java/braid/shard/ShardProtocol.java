@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Feed;
 import braid.wire.Since;
 import braid.catalog.Edition;
 import braid.model.Dates;
@@ -179,9 +180,13 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks for the last change of each of a feed's streams up to a layout, of which and before which the shard keeps none. */
+    /**
+     * Asks for the last change of each of a feed's streams up to a layout, of which and before which the shard keeps none.
+     *
+     * @param known the feed, for a leader that has answered {@code NOT_FOUND} since it has yet to hear of that layout
+     */
     @Tag(384)
-    public record NoteEmptied(int shard, int feed, long layout, long since) implements ToShard<LastChanges> {}
+    public record NoteEmptied(int shard, int feed, long layout, long since, @Since(9) @Nullable Feed known) implements ToShard<LastChanges> {}
 
     /** No stream's last change is known to be before the floor. */
     @Tag(385)

@@ -1,5 +1,6 @@
 package braid.shard.subscription;
 
+import braid.catalog.AdoptedVersion;
 import braid.model.ErrorCode;
 import braid.shard.ShardProtocol.Stretch;
 import java.util.function.Supplier;
@@ -126,11 +127,11 @@ public final class TrimNotes {
     /** Once the layouts are dropped, nothing could say any more which stream a trimmed change was in. */
     private CompletableFuture<LastChanges> noteEmptied(Shard shard, NoteEmptied request) {
         LastChanges unknown = new LastChanges(Position.endOf(request.since()), List.of());
-        Feed feed = context.catalog().feed(request.feed());
-        if (feed == null || feed.layout().version() < request.layout()) {
-            return Futures.refused(ErrorCode.BUSY, "Node " + context.self() + " has yet to hear of the feed's layouts.");
-        } else if (feed.layoutAt(request.since() + 1).version() != request.layout()) {
-            return completedFuture(unknown);
+        Feed feed = request.known() != null ? request.known() : context.catalog().feed(request.feed());
+        if (feed == null || feed.layoutAt(request.since() + 1).version() != request.layout()) {
+            return request.known() == null && AdoptedVersion.in(context.catalog()) >= 9
+                    ? Futures.refused(ErrorCode.NOT_FOUND, "Node " + context.self() + " has yet to hear of the layout.")
+                    : completedFuture(unknown);
         }
         int recoveries = context.catalog().recoveries().size();
         return note(shard, feed, request.since(), true).thenApply(stamp -> {

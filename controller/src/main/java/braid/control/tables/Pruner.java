@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.model.ErrorCode;
 import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -161,7 +162,7 @@ public final class Pruner {
                 .thenCompose(merged -> Futures.all(parts.stream()
                         // A successor may have a note of inherited changes, which must not fall behind the layouts.
                         .filter(part -> part.trimmed != Stamps.NONE || part.range.since() != Stamps.NONE)
-                        .map(part -> leaders.call(new NoteEmptied(part.range.shard(), feed.id(), oldestKept, since))
+                        .map(part -> noteEmptied(part.range.shard(), feed, oldestKept, since)
                                 .thenApply(note -> withoutInherited(feed, part, note)))
                         .toList()))
                 .thenCompose(notes -> context.host()
@@ -169,6 +170,14 @@ public final class Pruner {
                         .submit(() -> Pruning.drop(feed, count, lastChangesIn(notes))))
                 .thenCompose(pruned -> editor.edit(draft -> record(draft, feed, pruned)))
                 .thenRun(() -> LOG.info("Feed {} keeps its layouts from number {} on", feed.name(), oldestKept));
+    }
+
+    /** A feed can be large, so it goes only to a leader whose copy of the catalog is behind. */
+    private CompletableFuture<LastChanges> noteEmptied(int shard, Feed feed, long layout, long since) {
+        return leaders.call(new NoteEmptied(shard, feed.id(), layout, since, null))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.NOT_FOUND)
+                        ? leaders.call(new NoteEmptied(shard, feed.id(), layout, since, feed))
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** A successor cannot tell which streams had the changes before its beginning. Predecessors that still answer for those can. */
