@@ -1,11 +1,11 @@
 package braid.compaction;
 
-import braid.shard.Registers;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Listing;
 import braid.link.Futures;
 import braid.model.Stamps;
 import braid.model.TableStamps;
+import braid.shard.Registers;
 import braid.shard.Shard;
 import java.util.HashMap;
 import java.util.Map;

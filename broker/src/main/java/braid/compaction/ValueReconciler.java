@@ -85,8 +85,9 @@ final class ValueReconciler implements Shards.Observer {
     @Override
     public boolean lacksFiles(Shard shard) {
         return folder.unsettled().stream()
-                .anyMatch(owner -> owner.shard() == shard.id()
-                        && !lackingOf(new TableValues(shard, owner.table())).isEmpty())
+                        .anyMatch(owner -> owner.shard() == shard.id()
+                                && !lackingOf(new TableValues(shard, owner.table()))
+                                        .isEmpty())
                 && !TableValues.loggedFilesIn(shard).stream().allMatch(file -> folder.hasSound(file.name()));
     }
 

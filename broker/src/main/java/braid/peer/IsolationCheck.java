@@ -1,6 +1,5 @@
 package braid.peer;
 
-import java.util.concurrent.CompletableFuture;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
@@ -182,7 +182,9 @@ public final class IsolationCheck {
             asking = true;
             Futures.whenDone(
                     context.loop(),
-                    context.leaders().callThrough(pick(witnesses), question.apply(shard)).thenCompose(answered -> isServedByAReplica(shard)),
+                    context.leaders()
+                            .callThrough(pick(witnesses), question.apply(shard))
+                            .thenCompose(answered -> isServedByAReplica(shard)),
                     isServed -> {
                         asking = false;
                         witnessLooksLeft = isServed ? witnessLooksLeft : LOOKS_A_WITNESS_LASTS;
@@ -196,7 +198,10 @@ public final class IsolationCheck {
         boolean reachesOne = context.catalog().replicasOf(shard).stream()
                 .anyMatch(node -> node != context.self() && context.peers().isReachable(node));
         return reachesOne
-                ? Futures.retrying(context.loop(), DETOUR_MICROS, () -> context.leaders().callOnce(question.apply(shard)))
+                ? Futures.retrying(
+                                context.loop(),
+                                DETOUR_MICROS,
+                                () -> context.leaders().callOnce(question.apply(shard)))
                         .handle((answer, refusal) -> refusal == null)
                 : CompletableFuture.completedFuture(false);
     }

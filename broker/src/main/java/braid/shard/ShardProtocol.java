@@ -1,9 +1,8 @@
 package braid.shard;
 
-import braid.model.Feed;
-import braid.wire.Since;
 import braid.catalog.Edition;
 import braid.model.Dates;
+import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -17,6 +16,7 @@ import braid.protocol.WriteProtocol.CheckNumber;
 import braid.protocol.WriteProtocol.NumberChecked;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -186,7 +186,12 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * @param known the feed, for a leader that has answered {@code NOT_FOUND} since it has yet to hear of that layout
      */
     @Tag(384)
-    public record NoteEmptied(int shard, int feed, long layout, long since, @Since(9) @Nullable Feed known) implements ToShard<LastChanges> {}
+    public record NoteEmptied(
+            int shard,
+            int feed,
+            long layout,
+            long since,
+            @Since(9) @Nullable Feed known) implements ToShard<LastChanges> {}
 
     /** No stream's last change is known to be before the floor. */
     @Tag(385)

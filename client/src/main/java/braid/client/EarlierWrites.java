@@ -1,11 +1,11 @@
 package braid.client;
 
-import braid.model.Stamps;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.CheckSaved;
 import braid.protocol.WriteProtocol.RecoverySpan;
@@ -79,7 +79,9 @@ final class EarlierWrites {
         if (!unsure.isEmpty()) {
             return null;
         }
-        return own.isEmpty() && session.began() == Stamps.NONE ? Batch.ANY_ANCESTRY : Batch.ancestryOf(session.began(), lastRecovery);
+        return own.isEmpty() && session.began() == Stamps.NONE
+                ? Batch.ANY_ANCESTRY
+                : Batch.ancestryOf(session.began(), lastRecovery);
     }
 
     private List<Mark> in(ShardRange slots) {

@@ -1,7 +1,5 @@
 package braid.client;
 
-import braid.protocol.WriteProtocol.GetRoutes;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Link;
@@ -14,6 +12,7 @@ import braid.model.Stamps;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.NewLeader;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
@@ -29,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A writer's producer sessions, whose batches travel together: one message a tick on each {@link Way}. Owned by the loop. */
 final class ProducerSessions implements EndedSessions.Successors {

@@ -165,7 +165,9 @@ public final class Balancer {
                 .map(move -> mover.requireFit(move.successors())
                         .thenCompose(fits -> editor.edit(draft -> {
                             noteNodes();
-                            if (nodes.equals(basis.nodes()) && room.mostSlots() >= basis.mostSlots() && TableRoom.haveHeapsFor(move.successors(), catalog, census.reports())) {
+                            if (nodes.equals(basis.nodes())
+                                    && room.mostSlots() >= basis.mostSlots()
+                                    && TableRoom.haveHeapsFor(move.successors(), catalog, census.reports())) {
                                 mover.plan(draft, move.ending(), move.successors(), move.reason());
                             }
                         }))

@@ -114,18 +114,17 @@ public final class ReplicaAssigner {
                 planAgainAt = Long.MAX_VALUE;
                 return completedFuture(new Done());
             }
-            return surveyor.surveyAll()
-                    .thenCompose(census -> {
-                        Set<Copy> stalled = stalls.find(
-                                catalog.holdings(), census, context.loop().nowMicros());
-                        return plan(
+            return surveyor.surveyAll().thenCompose(census -> {
+                Set<Copy> stalled =
+                        stalls.find(catalog.holdings(), census, context.loop().nowMicros());
+                return plan(
                                 node -> census.isUp(node) && census.canSave(node),
                                 shard -> canBeCopied(shard, census),
                                 stalled,
                                 TableRoom.mostReplicas(catalog, census.reports()))
-                    .thenCompose(
-                            plan -> editor.edit(draft -> carryOut(draft, plan)).thenCompose(done -> startMoves(plan, census)));
-                    });
+                        .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan))
+                                .thenCompose(done -> startMoves(plan, census)));
+            });
         });
     }
 
@@ -228,7 +227,9 @@ public final class ReplicaAssigner {
                                 ? completedFuture(false)
                                 : CompletableFuture.failedFuture(error));
         return canMove.thenCompose(byMove -> editor.edit(draft -> {
-            if (!plan.members.equals(List.copyOf(catalog.members())) || !basis.equals(catalog.holding(basis.shard())) || !TableRoom.haveHeapsFor(wanted.successors(), catalog, census.reports())) {
+            if (!plan.members.equals(List.copyOf(catalog.members()))
+                    || !basis.equals(catalog.holding(basis.shard()))
+                    || !TableRoom.haveHeapsFor(wanted.successors(), catalog, census.reports())) {
                 return;
             }
             if (byMove) {

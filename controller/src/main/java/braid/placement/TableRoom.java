@@ -1,26 +1,26 @@
 package braid.placement;
 
-import org.jspecify.annotations.Nullable;
-import braid.catalog.RangeMove.Successor;
-import braid.catalog.RangeMove;
-import braid.model.ShardMap;
-import java.util.stream.Stream;
-import java.util.List;
 import static braid.shard.write.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
 import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
 import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RangeMove;
+import braid.catalog.RangeMove.Successor;
 import braid.catalog.Schema.Member;
 import braid.metadata.ControlProtocol.Report;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardMap;
 import braid.shard.write.PartitionHeap;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Counts tables and feeds against the smallest heap. Most partitions may never be written, so the {@link PartitionHeap} counts those that are. */
 public final class TableRoom {

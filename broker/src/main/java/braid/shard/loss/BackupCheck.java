@@ -1,11 +1,11 @@
 package braid.shard.loss;
 
-import braid.config.NodeConfig.Tuning;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema;
+import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
 import braid.model.BraidException;
 import braid.model.Dates;

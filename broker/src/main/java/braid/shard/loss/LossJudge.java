@@ -1,14 +1,8 @@
 package braid.shard.loss;
 
-import braid.shard.ShardProtocol.Stamped;
-import braid.shard.ShardProtocol.FindRestart;
-import braid.shard.LogMarks;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.Set;
-import braid.catalog.AdoptedVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
 import braid.catalog.RecoveredRanges;
@@ -35,21 +29,27 @@ import braid.protocol.WriteProtocol.CheckSaved;
 import braid.protocol.WriteProtocol.RecoverySpan;
 import braid.protocol.WriteProtocol.SavedChecked;
 import braid.protocol.WriteProtocol.SessionOpened;
+import braid.shard.LogMarks;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.Epoch;
+import braid.shard.ShardProtocol.FindRestart;
 import braid.shard.ShardProtocol.ReadEpoch;
 import braid.shard.ShardProtocol.ReadSessionStart;
+import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.shard.move.MoveProtocol;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

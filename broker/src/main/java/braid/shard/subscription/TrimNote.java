@@ -32,7 +32,9 @@ record TrimNote(long feedIdentity, int recoveries, long layout, long through, Po
         Registers.Register register = shard.registers().get(PREFIX + feed);
         TrimNote note =
                 register == null || register.value() == null ? null : Records.decode(TrimNote.class, register.value());
-        return note != null && note.feedIdentity == feedIdentity && (note.recoveries == recoveries || note.layout == 0) ? note : null;
+        return note != null && note.feedIdentity == feedIdentity && (note.recoveries == recoveries || note.layout == 0)
+                ? note
+                : null;
     }
 
     /** Returns a stamp up to which a watch has no change after a position, or {@link Stamps#NONE}. */

@@ -1,13 +1,11 @@
 package braid.shard.subscription;
 
-import braid.catalog.AdoptedVersion;
-import braid.model.ErrorCode;
-import braid.shard.ShardProtocol.Stretch;
-import java.util.function.Supplier;
-import braid.link.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.AdoptedVersion;
 import braid.history.History;
+import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -25,6 +23,7 @@ import braid.shard.ShardProtocol.LastChange;
 import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.Stretch;
 import braid.shard.Shards;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +127,8 @@ public final class TrimNotes {
     /** Once the layouts are dropped, nothing could say any more which stream a trimmed change was in. */
     private CompletableFuture<LastChanges> noteEmptied(Shard shard, NoteEmptied request) {
         LastChanges unknown = new LastChanges(Position.endOf(request.since()), List.of());
-        Feed feed = request.known() != null ? request.known() : context.catalog().feed(request.feed());
+        Feed feed =
+                request.known() != null ? request.known() : context.catalog().feed(request.feed());
         if (feed == null || feed.layoutAt(request.since() + 1).version() != request.layout()) {
             return request.known() == null && AdoptedVersion.in(context.catalog()) >= 9
                     ? Futures.refused(ErrorCode.NOT_FOUND, "Node " + context.self() + " has yet to hear of the layout.")
@@ -174,7 +175,8 @@ public final class TrimNotes {
     }
 
     private Subject subjectOf(Shard shard, Feed feed) {
-        return new Subject(shard.id(), feed.identity(), context.catalog().recoveries().size());
+        return new Subject(
+                shard.id(), feed.identity(), context.catalog().recoveries().size());
     }
 
     private Newest newestOf(Shard shard, Feed feed, Subject subject) {

@@ -1,7 +1,5 @@
 package braid.control.tables;
 
-import braid.model.ErrorCode;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +9,7 @@ import braid.catalog.Schema.Committed;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,7 +188,9 @@ public final class Pruner {
                         .containsKey(part.range.shard());
         return new LastChanges(
                 othersAnswer.test(note.floor()) ? Position.START : note.floor(),
-                note.lasts().stream().filter(last -> !othersAnswer.test(last.position())).toList());
+                note.lasts().stream()
+                        .filter(last -> !othersAnswer.test(last.position()))
+                        .toList());
     }
 
     private static IntFunction<Position> lastChangesIn(List<LastChanges> notes) {

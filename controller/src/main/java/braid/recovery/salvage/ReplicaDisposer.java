@@ -1,6 +1,5 @@
 package braid.recovery.salvage;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -28,6 +27,7 @@ import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

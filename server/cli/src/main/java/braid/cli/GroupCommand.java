@@ -308,7 +308,8 @@ final class GroupCommand {
         void run(BraidClient client) {
             if (!force
                     && client.await(client.tokens().list()).stream()
-                            .noneMatch(token -> !token.revoked() && token.owner().equals(owner))) {
+                            .noneMatch(
+                                    token -> !token.revoked() && token.owner().equals(owner))) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND,
                         "No token has the owner '%s'; see 'braid token list'. If its token comes later, add --force."

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import braid.model.ErrorCode;
 import static braid.cli.SecuredCluster.PATIENCE;
 import static braid.cli.SecuredCluster.assertRefused;
 import static braid.model.ErrorCode.ALREADY_EXISTS;
@@ -38,6 +37,7 @@ import braid.link.Request;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Position;
@@ -138,10 +138,13 @@ final class NativeSecurityTest extends SecuredFixture {
         shell.run("group", "set", "payouts", "--owner=tresury", ca, token)
                 .failedWith(ErrorCode.NOT_FOUND, "No token has the owner 'tresury'");
 
-        assertThat(cluster.admin.groups().show("payouts").join().group().owner()).isEmpty();
+        assertThat(cluster.admin.groups().show("payouts").join().group().owner())
+                .isEmpty();
         shell.run("group", "set", "payouts", "--owner=treasury", ca, token).succeeded();
-        shell.run("group", "set", "payouts", "--owner=later", "--force", ca, token).succeeded();
-        assertThat(cluster.admin.groups().show("payouts").join().group().owner()).isEqualTo("later");
+        shell.run("group", "set", "payouts", "--owner=later", "--force", ca, token)
+                .succeeded();
+        assertThat(cluster.admin.groups().show("payouts").join().group().owner())
+                .isEqualTo("later");
         cluster.admin.groups().drop("payouts").join();
     }
 

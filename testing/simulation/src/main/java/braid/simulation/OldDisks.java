@@ -82,10 +82,7 @@ final class OldDisks {
         cluster.nodes.forEach(node -> node.host.crash());
         Snapshot old = cluster.pick(snapshots);
         SimDisk.Image latest = returning.host.disk().copy();
-        check(
-                passesForABackup(old.image, old.taken),
-                "A snapshot was refused as newer than it is",
-                old.taken);
+        check(passesForABackup(old.image, old.taken), "A snapshot was refused as newer than it is", old.taken);
         check(
                 !holdsAShard || !passesForABackup(latest, old.taken),
                 "A newer folder has passed for a snapshot",

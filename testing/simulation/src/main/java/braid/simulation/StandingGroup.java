@@ -1,8 +1,8 @@
 package braid.simulation;
 
-import braid.client.Batch;
 import static braid.model.Invariants.check;
 
+import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;

@@ -1,16 +1,15 @@
 package braid.simulation.move;
 
-import braid.catalog.Catalog;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.config.NodeConfig.Moves;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.shard.write.PartitionHeap;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.Story;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SmallHeapMovesTest extends Story {
@@ -43,6 +42,7 @@ final class SmallHeapMovesTest extends Story {
 
     private boolean takesNoWrites(int node) {
         var catalog = leaderOf(Catalog.SHARD).node().context().catalog();
-        return catalog.shardMap().now().shards().stream().noneMatch(shard -> catalog.replicasOf(shard).contains(node));
+        return catalog.shardMap().now().shards().stream()
+                .noneMatch(shard -> catalog.replicasOf(shard).contains(node));
     }
 }

@@ -1,6 +1,5 @@
 package braid.simulation.move;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +17,6 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.WriteProtocol;
 import braid.shard.Registers;
 import braid.shard.Shard;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster;
 import braid.simulation.SimHttp;

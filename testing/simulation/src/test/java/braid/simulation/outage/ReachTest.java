@@ -1,21 +1,20 @@
 package braid.simulation.outage;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
-import braid.client.Batch;
-import braid.client.BraidClient;
-import braid.testing.SimHost;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
+import braid.testing.SimHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,7 +72,8 @@ final class ReachTest extends Story {
         cluster.createTable("stock", 100, "");
         IntStream.range(0, 50).forEach(i -> world.await(client.writer().put("stock", "key" + i, "value")));
         List<Change> read = new ArrayList<>();
-        try (Reader reader = world.await(client.openReader(ReadOptions.feed("stock").untilNow()))) {
+        try (Reader reader =
+                world.await(client.openReader(ReadOptions.feed("stock").untilNow()))) {
             await(() -> {
                 Batch batch = reader.poll();
                 read.addAll(batch == null ? List.of() : batch.changes());

@@ -1,6 +1,5 @@
 package braid.simulation.recovery;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
@@ -8,7 +7,6 @@ import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.shard.loss.BackupCheck;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
 import braid.simulation.Restorer;
 import braid.simulation.SimNode;

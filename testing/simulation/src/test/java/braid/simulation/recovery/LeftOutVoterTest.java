@@ -42,7 +42,8 @@ final class LeftOutVoterTest extends Story {
         cluster.nodes.forEach(SimNode::restart);
 
         awaitHealth();
-        assertThat(read(ReadOptions.feed("stock").from(Start.snapshot()).untilNow())).hasSize(200);
+        assertThat(read(ReadOptions.feed("stock").from(Start.snapshot()).untilNow()))
+                .hasSize(200);
     }
 
     private void fillStock() {

@@ -39,7 +39,8 @@ class RivalLeaderTest extends Story {
     void anOnlyVoterThatRestartsDoesNotWaitForReplicasThatItHasOverruled() {
         recoverOnBothSides(() -> {
             world.await(client().admin().keepingLatest().createTable("payments", 4));
-            IntStream.range(0, 200).forEach(i -> world.await(client().writer().put("payments", "key" + i, "x".repeat(500))));
+            IntStream.range(0, 200)
+                    .forEach(i -> world.await(client().writer().put("payments", "key" + i, "x".repeat(500))));
             await(() -> !node(3).host.disk().list(ValueFile.Name.PREFIX).isEmpty());
             pass(5);
         });
@@ -52,7 +53,8 @@ class RivalLeaderTest extends Story {
         pass(5);
 
         awaitHealth();
-        assertThat(read(ReadOptions.feed("payments").from(Start.earliest()).untilNow())).hasSize(200);
+        assertThat(read(ReadOptions.feed("payments").from(Start.earliest()).untilNow()))
+                .hasSize(200);
     }
 
     private void recoverOnBothSides(Runnable onNodeThree) {

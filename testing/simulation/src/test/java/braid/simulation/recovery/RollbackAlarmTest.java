@@ -35,7 +35,8 @@ final class RollbackAlarmTest extends Story {
         if (wasRestoredBefore) {
             restore(backUp(), Duration.ZERO);
         }
-        List<SimDisk.Image> snapshot = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        List<SimDisk.Image> snapshot =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         Cursor lost = writeAndRead();
         cluster.nodes.forEach(node -> node.host.kill());
         cluster.nodes.forEach(node -> node.host.disk().restore(snapshot.get(node.id())));

@@ -9,8 +9,8 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.model.View;
-import braid.simulation.ExpectedToFail;
 import braid.protocol.AdminProtocol.Shape;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
 import braid.simulation.SimReader;
@@ -156,7 +156,9 @@ class ExpiryTest extends Story {
 
     @ExpectedToFail
     void aResizedPrefixFeedsCursorOutlivesOtherKeysThoughARestoreFollowsTheirTrim() {
-        assertThat(refusalAfterATrimOfOtherKeysAndARestore(true)).as(ExpectedToFail.SYMPTOM).isNull();
+        assertThat(refusalAfterATrimOfOtherKeysAndARestore(true))
+                .as(ExpectedToFail.SYMPTOM)
+                .isNull();
     }
 
     private Throwable refusalAfterATrimOfOtherKeysAndARestore(boolean isResized) {

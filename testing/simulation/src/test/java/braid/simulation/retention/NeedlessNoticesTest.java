@@ -1,12 +1,10 @@
 package braid.simulation.retention;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.config.NodeConfig.Moves;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.Simulation;
 import braid.simulation.Story;

@@ -7,7 +7,6 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimReader;
