@@ -12,6 +12,7 @@ import braid.model.Stamps;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.NewLeader;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A writer's producer sessions, whose batches travel together: one message a tick on each {@link Way}. Owned by the loop. */
 final class ProducerSessions implements EndedSessions.Successors {
@@ -264,11 +266,26 @@ final class ProducerSessions implements EndedSessions.Successors {
         if (session.ancestry != null || !session.inheritedLosses.isEmpty() || !session.isOpened()) {
             return false;
         }
-        if (session.takeNewBeginning()) {
-            earlier.doubt(session.range);
+        ShardRange slots = session.isMisplaced() ? presentSlotsOf(session) : session.range;
+        if (slots == null) {
+            doubtsShards.accept(GetRoutes.NO_SHARD);
+            return true;
         }
-        session.ancestry = earlier.vouchFor(session);
+        if (session.takeNewBeginning()) {
+            earlier.doubt(slots);
+        }
+        session.ancestry = earlier.vouchFor(session, slots);
         return session.ancestry == null;
+    }
+
+    /** After a restore, a number can stand for a shard with other slots. Returns null until the writer has heard which. */
+    private @Nullable ShardRange presentSlotsOf(ProducerSession session) {
+        return shards.ranges.contains(session.range)
+                ? null
+                : shards.ranges.stream()
+                        .filter(range -> range.shard() == session.range.shard())
+                        .findFirst()
+                        .orElse(session.range);
     }
 
     /** Returns how many bytes of changes were sent since the last call. */
@@ -343,7 +360,7 @@ final class ProducerSessions implements EndedSessions.Successors {
     private void watch() {
         watching = false;
         ended.advance();
-        if (!ended.all().isEmpty()) {
+        if (!ended.all().isEmpty() || busy.stream().anyMatch(ProducerSession::isMisplaced)) {
             wantsToSend.run();
         }
         forgetIdle();

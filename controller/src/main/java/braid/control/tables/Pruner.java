@@ -9,6 +9,7 @@ import braid.catalog.Schema.Committed;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,8 +162,8 @@ public final class Pruner {
                 .thenCompose(merged -> Futures.all(parts.stream()
                         // A successor may have a note of inherited changes, which must not fall behind the layouts.
                         .filter(part -> part.trimmed != Stamps.NONE || part.range.since() != Stamps.NONE)
-                        .map(part -> leaders.call(new NoteEmptied(part.range.shard(), feed.id(), oldestKept, since))
-                                .thenApply(note -> withoutInheritedFloor(feed, part, note)))
+                        .map(part -> noteEmptied(part.range.shard(), feed, oldestKept, since)
+                                .thenApply(note -> withoutInherited(feed, part, note)))
                         .toList()))
                 .thenCompose(notes -> context.host()
                         .worker(PlacementPlanner.WORKER)
@@ -170,14 +172,25 @@ public final class Pruner {
                 .thenRun(() -> LOG.info("Feed {} keeps its layouts from number {} on", feed.name(), oldestKept));
     }
 
+    /** A feed can be large, so it goes only to a leader whose copy of the catalog is behind. */
+    private CompletableFuture<LastChanges> noteEmptied(int shard, Feed feed, long layout, long since) {
+        return leaders.call(new NoteEmptied(shard, feed.id(), layout, since, null))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.NOT_FOUND)
+                        ? leaders.call(new NoteEmptied(shard, feed.id(), layout, since, feed))
+                        : CompletableFuture.failedFuture(error));
+    }
+
     /** A successor cannot tell which streams had the changes before its beginning. Predecessors that still answer for those can. */
-    private static LastChanges withoutInheritedFloor(Feed feed, Part part, LastChanges note) {
-        long floor = note.floor().stamp();
-        boolean othersAnswer = floor != Stamps.NONE
-                && floor <= part.range.since()
-                && !feed.partitionsOf(View.WHOLE_FEED, feed.layout(), part.map.at(floor))
+    private static LastChanges withoutInherited(Feed feed, Part part, LastChanges note) {
+        Predicate<Position> othersAnswer = change -> change.stamp() != Stamps.NONE
+                && change.stamp() <= part.range.since()
+                && !feed.partitionsOf(View.WHOLE_FEED, feed.layout(), part.map.at(change.stamp()))
                         .containsKey(part.range.shard());
-        return othersAnswer ? new LastChanges(Position.START, note.lasts()) : note;
+        return new LastChanges(
+                othersAnswer.test(note.floor()) ? Position.START : note.floor(),
+                note.lasts().stream()
+                        .filter(last -> !othersAnswer.test(last.position()))
+                        .toList());
     }
 
     private static IntFunction<Position> lastChangesIn(List<LastChanges> notes) {

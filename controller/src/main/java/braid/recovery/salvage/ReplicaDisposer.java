@@ -27,6 +27,7 @@ import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -421,7 +422,7 @@ public final class ReplicaDisposer {
         return presentLeader(shard, census)
                 .or(() -> holders.stream()
                         .filter(any -> 2 * holders.size() > othersOf(shard).size())
-                        .findFirst());
+                        .min(Comparator.comparing(node -> census.lacksHistory(node, shard))));
     }
 
     private Optional<Integer> presentLeader(int shard, Census census) {
