@@ -2,6 +2,7 @@ package braid.shard;
 
 import braid.catalog.Edition;
 import braid.model.Dates;
+import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -15,6 +16,7 @@ import braid.protocol.WriteProtocol.CheckNumber;
 import braid.protocol.WriteProtocol.NumberChecked;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -178,9 +180,18 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks for the last change of each of a feed's streams up to a layout, of which and before which the shard keeps none. */
+    /**
+     * Asks for the last change of each of a feed's streams up to a layout, of which and before which the shard keeps none.
+     *
+     * @param known the feed, for a leader that has answered {@code NOT_FOUND} since it has yet to hear of that layout
+     */
     @Tag(384)
-    public record NoteEmptied(int shard, int feed, long layout, long since) implements ToShard<LastChanges> {}
+    public record NoteEmptied(
+            int shard,
+            int feed,
+            long layout,
+            long since,
+            @Since(9) @Nullable Feed known) implements ToShard<LastChanges> {}
 
     /** No stream's last change is known to be before the floor. */
     @Tag(385)
@@ -233,6 +244,11 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     @Tag(1891)
     public record TermEnds(List<LogPoint> ends) implements Message {}
+
+    /** Asks where a log ended when most of its replicas last started from their disks. The answer is 0 if they never have. */
+    @Since(9)
+    @Tag(2760)
+    public record FindRestart(int shard) implements ToShard<Stamped> {}
 
     @Tag(77)
     public record Epoch(int id) implements Message {}

@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -147,6 +148,16 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
     /** Whether this is the consumer with which Kafka Streams reads its changelogs. */
     public boolean restoresAStore() {
         return head.clientId().endsWith("-restore-consumer");
+    }
+
+    /** Whether this is the consumer with which Kafka Streams reads its global stores. */
+    public boolean readsAGlobalStore() {
+        return head.clientId().endsWith("-global-consumer");
+    }
+
+    /** Whether this is one of the consumers with which a worker of Kafka Connect follows its own three topics. */
+    public boolean readsConnectsState() {
+        return isFromJava() && Stream.of("-configs", "-offsets", "-statuses").anyMatch(head.clientId()::endsWith);
     }
 
     public short version() {

@@ -7,7 +7,6 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimReader;
@@ -74,7 +73,7 @@ class StaleTrimNoteTest extends Story {
         assertThat(readToEnd(reader(1).after(cursor)).failure()).isNull();
     }
 
-    @ExpectedToFail
+    @Test
     void anIdleCursorOutlivesATrimByALeaderThatHasNotHeardOfAMove() {
         keepCatalogFrom(List.of(leaderOf(3)));
         trimPastAMove();
@@ -83,7 +82,7 @@ class StaleTrimNoteTest extends Story {
         Throwable end = catchThrowable(
                 () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
         assertThat(end).hasMessageFindingMatch("reached a hand-off|retention has removed its layouts");
-        assertThat(end).as(ExpectedToFail.SYMPTOM).hasMessageContaining("reached a hand-off");
+        assertThat(end).hasMessageContaining("reached a hand-off");
     }
 
     private void trimPastAMove() {
