@@ -1,12 +1,12 @@
 package braid.client;
 
-import braid.protocol.SourceProtocol.ReplaceSettings;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.AddSource;
 import braid.protocol.SourceProtocol.BackfillSource;
 import braid.protocol.SourceProtocol.DropSource;
 import braid.protocol.SourceProtocol.ListSources;
+import braid.protocol.SourceProtocol.ReplaceSettings;
 import braid.protocol.SourceProtocol.ShowSource;
 import braid.protocol.SourceProtocol.SourceList;
 import braid.protocol.SourceProtocol.SourceSpec;

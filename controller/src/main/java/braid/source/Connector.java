@@ -54,7 +54,12 @@ public interface Connector {
      * @param excluded the ids of those that it follows no longer
      */
     @Since(9)
-    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered, List<OwedRows> missing, List<Integer> excluded) {
+    record TableNotes(
+            List<Integer> progress,
+            List<Integer> unfilled,
+            List<OwedRows> delivered,
+            List<OwedRows> missing,
+            List<Integer> excluded) {
         public static TableNotes ofProgress(int table) {
             return new TableNotes(List.of(table), List.of(), List.of(), List.of(), List.of());
         }

@@ -1,8 +1,5 @@
 package braid.source;
 
-import braid.link.Request;
-import braid.protocol.SourceProtocol.ReplaceSettings;
-import braid.source.SourceNodeProtocol.CheckSettings;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.AdoptedVersion;
@@ -10,6 +7,7 @@ import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Hello;
+import braid.link.Request;
 import braid.link.Versions;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -19,6 +17,7 @@ import braid.model.Token;
 import braid.peer.NodeContext;
 import braid.protocol.SourceProtocol.AddSource;
 import braid.protocol.SourceProtocol.DropSource;
+import braid.protocol.SourceProtocol.ReplaceSettings;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceState;
@@ -28,6 +27,7 @@ import braid.shard.session.WriterNames;
 import braid.source.Source.Beginning;
 import braid.source.Source.Wish;
 import braid.source.SourceNodeProtocol.CheckNewSource;
+import braid.source.SourceNodeProtocol.CheckSettings;
 import braid.source.SourceNodeProtocol.ClaimSource;
 import braid.source.SourceNodeProtocol.RequireUnreadSlot;
 import braid.wire.NeededVersion;
@@ -85,7 +85,8 @@ public final class SourceEditor {
         SourceSpec spec = add.spec();
         spec.validate();
         CompletableFuture<Integer> checked = catalog.get(Source.KIND, spec.name()) == null
-                ? findNodeBy(new CheckNewSource(spec)).thenCompose(node -> requireFreeName(spec).thenApply(free -> node))
+                ? findNodeBy(new CheckNewSource(spec))
+                        .thenCompose(node -> requireFreeName(spec).thenApply(free -> node))
                 : Futures.refused(ErrorCode.BUSY, "The name '" + spec.name() + "' is just being given up.");
         return checked.handle((node, refusal) -> spec)
                 .thenCompose(
@@ -96,7 +97,9 @@ public final class SourceEditor {
         String name = add.spec().name();
         Source existing = catalog.get(Source.KIND, name);
         if (existing != null && existing.identity() != add.ticket()) {
-            throw new BraidException(ErrorCode.ALREADY_EXISTS, "There is already a source named '" + name + "'. To give it these settings, add --replace.");
+            throw new BraidException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "There is already a source named '" + name + "'. To give it these settings, add --replace.");
         } else if (existing != null) {
             return;
         } else if (Source.allIn(catalog).size() >= MOST_SOURCES) {
@@ -159,8 +162,7 @@ public final class SourceEditor {
             return Futures.refused(ErrorCode.UNAVAILABLE, "No node can take a source now. See 'braid cluster status'.");
         }
         List<CompletableFuture<Integer>> checks = nodes.stream()
-                .map(node ->
-                        context.peers().call(node, check).thenApply(done -> node))
+                .map(node -> context.peers().call(node, check).thenApply(done -> node))
                 .toList();
         return Futures.all(checks).handle((all, refusal) -> checks).thenCompose(SourceEditor::firstOfEnough);
     }

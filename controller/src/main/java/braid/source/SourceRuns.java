@@ -1,6 +1,5 @@
 package braid.source;
 
-import braid.source.SourceNodeProtocol.CheckSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +16,7 @@ import braid.protocol.SourceProtocol.SourceState;
 import braid.source.SourceNodeProtocol.AskRun;
 import braid.source.SourceNodeProtocol.BackfillRun;
 import braid.source.SourceNodeProtocol.CheckNewSource;
+import braid.source.SourceNodeProtocol.CheckSettings;
 import braid.source.SourceNodeProtocol.ClaimSource;
 import braid.source.SourceNodeProtocol.NoteTables;
 import braid.source.SourceNodeProtocol.ReachDatabase;
@@ -54,7 +54,8 @@ public final class SourceRuns {
                 .serve(CheckNewSource.class, (link, check) -> onLoop(connector().checkNew(check.spec())));
         context.dispatcher()
                 .serve(ReachDatabase.class, (link, reach) -> onLoop(connector().reach(reach.spec())));
-        context.dispatcher().serve(CheckSettings.class, (link, check) -> onLoop(connector().checkSettings(check.spec())));
+        context.dispatcher()
+                .serve(CheckSettings.class, (link, check) -> onLoop(connector().checkSettings(check.spec())));
         context.dispatcher().serve(RequireUnreadSlot.class, (link, check) -> answer(check));
         context.dispatcher().serve(AskRun.class, (link, ask) -> completedFuture(progressOf(ask)));
         context.dispatcher().serve(BackfillRun.class, (link, backfill) -> backfill(backfill));

@@ -1,6 +1,5 @@
 package braid.examples;
 
-import braid.model.BraidException;
 import static java.util.Objects.requireNonNull;
 
 import braid.client.Batch;
@@ -9,6 +8,7 @@ import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
+import braid.model.BraidException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;

@@ -1,12 +1,12 @@
 package braid.protocol;
 
-import braid.wire.Since;
 import static braid.protocol.Arguments.require;
 
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Limits;
 import braid.wire.Message;
+import braid.wire.Since;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;

@@ -1,9 +1,9 @@
 package braid.control.tables;
 
-import braid.catalog.OwedRows;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.KeyFacts;
+import braid.catalog.OwedRows;
 import braid.compaction.CompactionProtocol.FlushValues;
 import braid.compaction.CompactionProtocol.FlushedValues;
 import braid.compaction.CompactionProtocol.RecallKeeping;

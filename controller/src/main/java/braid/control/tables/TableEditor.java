@@ -1,12 +1,12 @@
 package braid.control.tables;
 
-import braid.catalog.OwedRows;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
 import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
 import braid.catalog.Kind;
+import braid.catalog.OwedRows;
 import braid.catalog.ProgressTable;
 import braid.catalog.RetentionRules;
 import braid.metadata.Draft;

@@ -46,7 +46,8 @@ final class SourceRoutes {
                 "tables",
                 "exclude",
                 "into",
-                "partitions", "replace");
+                "partitions",
+                "replace");
         SourceView.Asked asked = new SourceView.Asked(
                 body.text("name"),
                 body.text("postgres"),
@@ -57,7 +58,10 @@ final class SourceRoutes {
                 body.optionalText("into").orElse(null),
                 body.optionalNumber("partitions").orElse(null));
         Sources sources = sources(exchange);
-        exchange.reply(CREATED, (body.flag("replace") ? sources.replace(asked.toSpec()) : sources.add(asked.toSpec())).thenApply(SourceView::of));
+        exchange.reply(
+                CREATED,
+                (body.flag("replace") ? sources.replace(asked.toSpec()) : sources.add(asked.toSpec()))
+                        .thenApply(SourceView::of));
     }
 
     private static void show(Exchange exchange) {

@@ -1,9 +1,9 @@
 package braid.cli;
 
-import braid.protocol.SourceProtocol.SourceSpec;
 import braid.client.BraidClient;
 import braid.client.Sources;
 import braid.json.SourceView;
+import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceStatus;
 import braid.protocol.SourceProtocol.Steering;
 import java.nio.file.Path;
@@ -110,7 +110,8 @@ final class SourceCommand {
         CompletableFuture<SourceStatus> act(Sources sources) {
             String file =
                     passwordFile == null ? null : passwordFile.toAbsolutePath().toString();
-            SourceSpec spec = new SourceView.Asked(name, url, file, passwordEnv, tables, exclude, into, partitions).toSpec();
+            SourceSpec spec =
+                    new SourceView.Asked(name, url, file, passwordEnv, tables, exclude, into, partitions).toSpec();
             return replace ? sources.replace(spec) : sources.add(spec);
         }
     }

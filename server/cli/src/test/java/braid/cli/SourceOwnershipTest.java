@@ -1,6 +1,5 @@
 package braid.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import braid.protocol.NamedWriterProtocol.DropWriter;
 import braid.protocol.NamedWriterProtocol.SaveCheckpoint;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.wire.Bytes;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;

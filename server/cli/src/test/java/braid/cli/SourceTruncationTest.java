@@ -1,15 +1,5 @@
 package braid.cli;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import braid.protocol.SourceProtocol.TableState;
-import java.util.LongSummaryStatistics;
-import java.util.HashSet;
-import java.util.Set;
-import java.sql.Statement;
-import java.sql.Connection;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -20,10 +10,20 @@ import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.Steering;
+import braid.protocol.SourceProtocol.TableState;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deletes of many rows let live changes and checkpoints pass, but no change of a table that was truncated. */
 final class SourceTruncationTest extends SourceFixture {
@@ -141,7 +141,9 @@ final class SourceTruncationTest extends SourceFixture {
     void aSecondCopyOfManyPartitionsDeletesJustTheRowsThatAreGone() throws Exception {
         sql("create table events (id int primary key) partition by hash (id);"
                 + IntStream.range(0, 30)
-                        .mapToObj("create table events_%d partition of events for values with (modulus 30, remainder %1$d);"::formatted)
+                        .mapToObj(
+                                "create table events_%d partition of events for values with (modulus 30, remainder %1$d);"
+                                        ::formatted)
                         .collect(Collectors.joining())
                 + "insert into events select generate_series(1, 300)");
         awaitEqual("events");

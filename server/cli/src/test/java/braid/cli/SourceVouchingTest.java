@@ -1,11 +1,7 @@
 package braid.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.sql.Statement;
-import java.sql.Connection;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.Change;
 import braid.client.Start;
@@ -13,10 +9,14 @@ import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.TableState;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** "Complete", "erased" and a progress record are true of a source's tables wherever a reader meets them. */
 final class SourceVouchingTest extends SourceFixture {
@@ -123,14 +123,17 @@ final class SourceVouchingTest extends SourceFixture {
         sql("alter table users alter id type bigint");
         await("the copy", () -> status().progress().count(TableState.COPYING) == 1);
 
-        assertThat(rowsAfter(read(USERS, Start.snapshot())).keySet().stream().filter(key -> key.endsWith("\"}")).count())
+        assertThat(rowsAfter(read(USERS, Start.snapshot())).keySet().stream()
+                        .filter(key -> key.endsWith("\"}"))
+                        .count())
                 .isEqualTo(50_000);
         assertThat(read(USERS, Start.snapshot()).size()).isEqualTo(50_000);
     }
 
     @Test
     void aTableWithoutSnapshotsHoldsUpOnlyItsOwnDeletes() throws Exception {
-        sql("create table users (id int primary key); insert into users values (1); create table stock (id int primary key)");
+        sql(
+                "create table users (id int primary key); insert into users values (1); create table stock (id int primary key)");
         add().succeeded();
         catchUp("shop");
         shell.run("table", "set", USERS, "--keep", "changes", "--force").succeeded();
@@ -253,8 +256,10 @@ final class SourceVouchingTest extends SourceFixture {
         awaitState(SourceState.PAUSED);
         sql("delete from users where id = 11; insert into users values (12)");
         sql("alter table users_2 enable row level security, force row level security");
-        await("an idle slot", () -> postgres.query("select 1 from pg_replication_slots where active")
-                .isEmpty());
+        await(
+                "an idle slot",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
         postgres.query("select pg_drop_replication_slot('braid_shop')");
         shell.run("source", "resume", "shop");
         awaitState(SourceState.NEEDS_REPAIR);

@@ -1,9 +1,9 @@
 package braid.connector;
 
-import braid.model.ErrorCode;
-import braid.model.BraidException;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.postgres.Position;
 import braid.wire.Bytes;
@@ -101,7 +101,9 @@ final class Deletions {
         Optional<Deque<Scan>> due = byTarget.values().stream()
                 .filter(scans -> !scans.element().rests())
                 .findFirst();
-        if (due.isPresent() && positions.haveReached(ofEarlierRuns) && due.get().element().writeSome()) {
+        if (due.isPresent()
+                && positions.haveReached(ofEarlierRuns)
+                && due.get().element().writeSome()) {
             due.get().remove();
             byTarget.values().removeIf(Deque::isEmpty);
         }

@@ -5,7 +5,6 @@ import braid.client.NamedWriter;
 import braid.connector.StoredRows.Row;
 import braid.link.Futures;
 import braid.model.ErrorCode;
-import braid.model.Header;
 import braid.postgres.Capture;
 import braid.postgres.Checkpoint;
 import braid.postgres.Position;

@@ -1,10 +1,10 @@
 package braid.connector;
 
-import braid.wire.Bytes;
 import braid.postgres.Checkpoint;
 import braid.postgres.DatabaseUrl;
 import braid.postgres.Position;
 import braid.protocol.SourceProtocol.SourceSpec;
+import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** What the capture would have said, had it seen rows go. */

@@ -4,11 +4,11 @@ import static java.util.stream.Collectors.groupingBy;
 
 import braid.catalog.OwedRows;
 import braid.client.BraidClient;
-import braid.wire.Bytes;
 import braid.postgres.ChangeSink.WantedRow;
 import braid.postgres.Checkpoint;
 import braid.postgres.Table;
 import braid.source.Connector;
+import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -110,12 +110,12 @@ final class RowDebts {
     /** Ends debts once the checkpoint that has paid them is saved. If that fails, a later checkpoint does. */
     void settle(List<OwedRows> paid, CompletableFuture<?> saved) {
         if (!paid.isEmpty()) {
-            List<OwedRows> missing =
-                    paid.stream().filter(debt -> unwritten.contains(keyOf(debt))).toList();
+            List<OwedRows> missing = paid.stream()
+                    .filter(debt -> unwritten.contains(keyOf(debt)))
+                    .toList();
             List<OwedRows> delivered =
                     paid.stream().filter(debt -> !missing.contains(debt)).toList();
-            telling = saved.thenCompose(
-                    done -> registry.note(Connector.TableNotes.ofPaid(delivered, missing)));
+            telling = saved.thenCompose(done -> registry.note(Connector.TableNotes.ofPaid(delivered, missing)));
         }
     }
 

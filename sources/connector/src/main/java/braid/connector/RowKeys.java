@@ -58,7 +58,9 @@ final class RowKeys {
                 .map(column -> typeOf(table, column))
                 .allMatch(type -> isInteger(type) || STRINGS.contains(type));
         return arePlain
-                ? table.key().stream().map(column -> printed(key.get(column).asText(), typeOf(table, column))).toList()
+                ? table.key().stream()
+                        .map(column -> printed(key.get(column).asText(), typeOf(table, column)))
+                        .toList()
                 : List.of();
     }
 

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.Map;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.postgres.Capture;
@@ -19,9 +18,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of a run. Its threads tell it, and the node's loop asks. */
@@ -134,7 +132,8 @@ final class RunStatus {
         }
         return checkpoint == null
                 ? List.of()
-                : checkpoint.known()
+                : checkpoint
+                        .known()
                         .filter(table -> TableNames.of(spec, table).equals(name))
                         .toList();
     }
@@ -161,7 +160,9 @@ final class RunStatus {
             TableState how = latest.awaitsCopy(table) || unswept.containsKey(TableNames.of(spec, table))
                     ? TableState.COPYING
                     : TableState.LIVE;
-            String failure = latest.doubts().failedCopies().getOrDefault(table.id(), unswept.getOrDefault(TableNames.of(spec, table), ""));
+            String failure = latest.doubts()
+                    .failedCopies()
+                    .getOrDefault(table.id(), unswept.getOrDefault(TableNames.of(spec, table), ""));
             tables.add(new SourceTable(table.id(), TableNames.of(spec, table), how, failure));
         }
         latest.suspended()

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.List;
 import braid.postgres.Checkpoint;
 import braid.postgres.Table;
 import braid.wire.ByteReader;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -34,7 +34,12 @@ final class StateFormat {
     private static final int MOST_CHANGING_BYTES = 128 << 10;
 
     /** {@code targets} has for each table the identity of the one in Braid that its rows went to. */
-    record State(long beginning, Checkpoint checkpoint, Map<String, Long> targets, boolean isSwept, List<Deletions.Due> sweeps) {}
+    record State(
+            long beginning,
+            Checkpoint checkpoint,
+            Map<String, Long> targets,
+            boolean isSwept,
+            List<Deletions.Due> sweeps) {}
 
     private record Definitions(Map<String, Table> tables, Map<String, Long> targets) {}
 
@@ -42,7 +47,13 @@ final class StateFormat {
     private Bytes lastDefinitions = Bytes.EMPTY;
 
     @SuppressWarnings("ReferenceEquality") // A capture keeps the object until a definition changes.
-    Bytes write(long identity, long beginning, Checkpoint checkpoint, ToLongFunction<Table> targetOf, boolean isSwept, List<Deletions.Due> sweeps) {
+    Bytes write(
+            long identity,
+            long beginning,
+            Checkpoint checkpoint,
+            ToLongFunction<Table> targetOf,
+            boolean isSwept,
+            List<Deletions.Due> sweeps) {
         if (checkpoint.tables() != lastTables) {
             lastTables = checkpoint.tables();
             lastDefinitions = compress(new Definitions(
@@ -80,8 +91,10 @@ final class StateFormat {
         Definitions definitions = expand(in.readSized(), Definitions.class);
         Checkpoint rest = expand(in.readSized(), Checkpoint.class);
         boolean isSwept = in.hasRemaining() && in.readSigned() != 0;
-        List<Deletions.Due> sweeps = in.hasRemaining() ? List.of(expand(in.readSized(), Deletions.Due[].class)) : List.of();
-        return Optional.of(new State(beginning, rest.withTables(definitions.tables), definitions.targets, isSwept, sweeps));
+        List<Deletions.Due> sweeps =
+                in.hasRemaining() ? List.of(expand(in.readSized(), Deletions.Due[].class)) : List.of();
+        return Optional.of(
+                new State(beginning, rest.withTables(definitions.tables), definitions.targets, isSwept, sweeps));
     }
 
     private static Bytes compress(Object value) {

@@ -1,10 +1,10 @@
 package braid.connector;
 
-import java.util.List;
 import braid.postgres.CapturedChange;
 import braid.postgres.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /**
  * Stands for the rows that one table of one source last wrote before a position, or in another generation. Other partitions' rows are

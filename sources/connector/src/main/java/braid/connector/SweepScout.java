@@ -1,12 +1,12 @@
 package braid.connector;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;

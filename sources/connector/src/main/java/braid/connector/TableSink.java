@@ -1,12 +1,8 @@
 package braid.connector;
 
-import braid.source.Connector.TableNotes;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-import braid.catalog.OwedRows;
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.OwedRows;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Header;
@@ -17,10 +13,12 @@ import braid.postgres.Position;
 import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.source.Connector;
+import braid.source.Connector.TableNotes;
 import braid.source.Source;
 import braid.wire.Bytes;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +26,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a capture's changes to tables, and keeps its checkpoint as the named writer's. It lasts for one epoch. */
 final class TableSink implements ChangeSink {
@@ -226,7 +226,8 @@ final class TableSink implements ChangeSink {
                 source.beginning().ticket(),
                 checkpoint,
                 table -> targets.identityOf(nameOf(table)),
-                leftovers.pending().isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE, sweeps.stream().filter(due -> due.lsn() < checkpoint.lsn()).toList());
+                leftovers.pending().isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE,
+                sweeps.stream().filter(due -> due.lsn() < checkpoint.lsn()).toList());
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> {
             savedLsn = checkpoint.lsn();
             if (checkpoint.owed() == null) { // Otherwise the tables have yet to be made, and another follows at once.
@@ -272,9 +273,11 @@ final class TableSink implements ChangeSink {
         client.await(writer.flush());
     }
 
-    private void write(String table, CapturedChange change, @Nullable Bytes value, List<Header> headers) throws InterruptedException {
+    private void write(String table, CapturedChange change, @Nullable Bytes value, List<Header> headers)
+            throws InterruptedException {
         Bytes key = Bytes.of(requireNonNull(change.key()));
-        deletions.before(table, change.definition().schema(), change.definition().name(), key, change.position());
+        deletions.before(
+                table, change.definition().schema(), change.definition().name(), key, change.position());
         writer.write(table, key, value, headers, positions.of(change.position()));
         debts.onWritten(table, key);
     }
@@ -291,9 +294,18 @@ final class TableSink implements ChangeSink {
         Sweep sweep = Sweep.of(cause.definition(), olderThan);
         if (!isNeedless(cause.definition(), sweep) && !scout.hasFoundNothingFor(sweep)) {
             String target = nameOf(cause.definition());
-            boolean isTruncation = cause.op() == CapturedChange.Op.SWEEP && olderThan.equals(cause.position().toString());
+            boolean isTruncation = cause.op() == CapturedChange.Op.SWEEP
+                    && olderThan.equals(cause.position().toString());
             String json = Bytes.of(cause.value()).text();
-            deletions.begin(new Deletions.Due(target, targets.identityOf(target), sweep, isTruncation, cause.position().lsn(), json), cause.position());
+            deletions.begin(
+                    new Deletions.Due(
+                            target,
+                            targets.identityOf(target),
+                            sweep,
+                            isTruncation,
+                            cause.position().lsn(),
+                            json),
+                    cause.position());
         }
     }
 

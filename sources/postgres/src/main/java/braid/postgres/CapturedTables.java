@@ -1,8 +1,7 @@
 package braid.postgres;
 
-import java.util.stream.Collectors;
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
+
 import braid.postgres.ChangeJson.Place;
 import braid.postgres.Checkpoint.Suspension;
 import braid.postgres.TableSurvey.Finding;
@@ -14,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,13 @@ final class CapturedTables {
     private boolean surveyWanted = true;
     private boolean everSurveyed;
 
-    CapturedTables(Checkpoint start, Output output, ChangeJson json, Copier copier, NewPartitions newPartitions, FirstChanges firstChanges) {
+    CapturedTables(
+            Checkpoint start,
+            Output output,
+            ChangeJson json,
+            Copier copier,
+            NewPartitions newPartitions,
+            FirstChanges firstChanges) {
         this.output = output;
         this.json = json;
         this.copier = copier;
@@ -198,7 +205,8 @@ final class CapturedTables {
      * Takes a survey's findings on, at its marker. The tables that were not captured so far are only {@linkplain #owed owed} then.
      * Returns whether any definition or suspension changes.
      */
-    boolean apply(TableSurvey.Result survey, NewTables newTables, long markerXid) throws SQLException, InterruptedException {
+    boolean apply(TableSurvey.Result survey, NewTables newTables, long markerXid)
+            throws SQLException, InterruptedException {
         Map<Boolean, List<Table>> byExclusion = Stream.concat(
                         tables.values().stream(), suspended.values().stream().map(Suspension::table))
                 .collect(Collectors.partitioningBy(survey::excludes));

@@ -1,6 +1,5 @@
 package braid.postgres;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,8 @@ public record Checkpoint(
 
     /** Returns the captured and the suspended tables. */
     public Stream<Table> known() {
-        return Stream.concat(tables.values().stream(), suspended.values().stream().map(Suspension::table));
+        return Stream.concat(
+                tables.values().stream(), suspended.values().stream().map(Suspension::table));
     }
 
     /** Returns whether a captured table may lack rows or have wrong ones, until a copy or a reread has ended. */

@@ -191,7 +191,11 @@ final class FirstChanges {
         }
         output.skipTo(NOTICES_INDEX - 2 * line.getLong("remaining"));
         Place deletion = new Place(output.nextPlace().position(), commit);
-        rows.hand(found.table, change.get(), deletion, new Place(output.nextPlace().position(), commit));
+        rows.hand(
+                found.table,
+                change.get(),
+                deletion,
+                new Place(output.nextPlace().position(), commit));
     }
 
     private String textOf(byte[] bytes) throws SQLException {

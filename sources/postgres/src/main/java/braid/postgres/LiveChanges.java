@@ -1,8 +1,5 @@
 package braid.postgres;
 
-import static java.util.Objects.requireNonNull;
-
-import braid.postgres.CapturedChange.Op;
 import braid.postgres.ChangeJson.Place;
 import java.sql.SQLException;
 import java.util.Optional;

@@ -26,7 +26,8 @@ record NewTables(long lsn, Set<Long> oids) {
     static NewTables await(long lsn, TableSurvey.Result survey, LongPredicate isNew, Database database)
             throws SQLException, InterruptedException {
         List<Long> oids = survey.findings().stream()
-                .filter(found -> isNew.test(found.table().oid()) && found.problems().isEmpty())
+                .filter(found ->
+                        isNew.test(found.table().oid()) && found.problems().isEmpty())
                 .filter(found -> found.top().map(TableSurvey.Top::fromBirth).orElse(true))
                 .map(found -> found.table().oid())
                 .toList();

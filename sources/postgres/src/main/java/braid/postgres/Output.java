@@ -1,6 +1,5 @@
 package braid.postgres;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import braid.postgres.Checkpoint.Numbering;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,13 @@ final class Output {
     /** Sets the next places aside for the definitions of some tables. Must be called at a marker. */
     Checkpoint.Owed owe(List<Table> tables, Set<Long> unheard) {
         PgOutput.Begin marker = requireNonNull(transaction);
-        return new Checkpoint.Owed(List.copyOf(tables), marker.commitLsn(), marker.commitMicros(), marker.xid(), index, Set.copyOf(unheard));
+        return new Checkpoint.Owed(
+                List.copyOf(tables),
+                marker.commitLsn(),
+                marker.commitMicros(),
+                marker.xid(),
+                index,
+                Set.copyOf(unheard));
     }
 
     /** Makes the next places those that this session or an earlier one has set aside. */

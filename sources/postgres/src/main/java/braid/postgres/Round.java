@@ -1,8 +1,8 @@
 package braid.postgres;
 
-import java.util.function.LongPredicate;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Queries that run beside the stream and end by writing a marker. Their result takes effect when the marker comes

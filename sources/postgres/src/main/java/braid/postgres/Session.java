@@ -1,11 +1,11 @@
 package braid.postgres;
 
-import java.util.function.LongPredicate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 
 /** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
 final class Session implements AutoCloseable {
@@ -69,7 +69,12 @@ final class Session implements AutoCloseable {
         copier = new Copier(start, output, json, visibility, memory.notes());
         RowOutput rows = new RowOutput(output, json, copier);
         tables = new CapturedTables(
-                start, output, json, copier, new NewPartitions(catalog, source, checkpoints, continuity), new FirstChanges(rounds.database(), source, rows, memory.messages()));
+                start,
+                output,
+                json,
+                copier,
+                new NewPartitions(catalog, source, checkpoints, continuity),
+                new FirstChanges(rounds.database(), source, rows, memory.messages()));
         live = new LiveChanges(output, rows, tables);
         hold = new SlotHold(stream, checkpoints);
     }

@@ -1,11 +1,11 @@
 package braid.postgres;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +121,12 @@ final class TableSurvey {
      * @param unselected by OID, the name of each other table and then those of all that it is a partition of
      * @param sendsAttached whether the server is sure to send the changes of a table from when it is attached to a published root
      */
-    record Result(List<Finding> findings, Snapshot snapshot, Set<Long> selectedInPart, Map<Long, List<String>> unselected, boolean sendsAttached) {
+    record Result(
+            List<Finding> findings,
+            Snapshot snapshot,
+            Set<Long> selectedInPart,
+            Map<Long, List<String>> unselected,
+            boolean sendsAttached) {
         Result with(List<Finding> others) {
             return new Result(others, snapshot, selectedInPart, unselected, sendsAttached);
         }
@@ -152,8 +157,7 @@ final class TableSurvey {
         List<Long> wanted = new ArrayList<>();
         Set<Long> selectedInPart = new HashSet<>();
         Map<Long, List<String>> unselected = new HashMap<>();
-        Database.RowReader<Listed> reader =
-                row -> new Listed(row.getLong(1), row.getLong(2), texts(row, "names"));
+        Database.RowReader<Listed> reader = row -> new Listed(row.getLong(1), row.getLong(2), texts(row, "names"));
         for (Listed table : database.rowsInPages(NAMES_PER_PAGE, NAMES, reader)) {
             if (selected.test(table.names)) {
                 wanted.add(table.oid);
@@ -166,7 +170,8 @@ final class TableSurvey {
         }
         List<Finding> findings = find(OF_MANY, Database.arrayOf(wanted));
         database.connection().setAutoCommit(true);
-        return new Result(findings, snapshot, selectedInPart, unselected, database.majorVersion() >= SENDS_ATTACHED_SINCE);
+        return new Result(
+                findings, snapshot, selectedInPart, unselected, database.majorVersion() >= SENDS_ATTACHED_SINCE);
     }
 
     /** Returns all that a pattern can match, whether or not it is selected. */

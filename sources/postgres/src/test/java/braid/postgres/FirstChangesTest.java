@@ -46,7 +46,9 @@ final class FirstChangesTest extends SourceFixture {
         sql("create type mood as enum ('calm');" + make.replace(" T ", " old "));
         follow();
 
-        whileStopped(make.replace(" T ", " jobs "), (writes + ";").replaceAll("\\bT\\b", "jobs") + writes.replaceAll("\\bT\\b", "old"));
+        whileStopped(
+                make.replace(" T ", " jobs "),
+                (writes + ";").replaceAll("\\bT\\b", "jobs") + writes.replaceAll("\\bT\\b", "old"));
 
         assertThat(contentsOf(JOBS)).hasSize(10).isEqualTo(contentsOf("public.old"));
         assertThat(kinds()).startsWith(DEFINE, CREATE).doesNotContain(SUSPEND);
@@ -69,7 +71,8 @@ final class FirstChangesTest extends SourceFixture {
 
         assertThat(sink.changes(JOBS, CREATE, UPDATE))
                 .extracting(change -> change.after().get("state").asInt())
-                .containsExactlyElementsOf(IntStream.rangeClosed(0, count).boxed().toList());
+                .containsExactlyElementsOf(
+                        IntStream.rangeClosed(0, count).boxed().toList());
         assertThat(kinds()).doesNotContain(SUSPEND);
     }
 
@@ -143,7 +146,8 @@ final class FirstChangesTest extends SourceFixture {
                 create table a partition of root for values in (1); create table b partition of root for values in (2)""");
         follow();
 
-        whileStopped("create table jobs partition of root for values in (3); insert into root values (3); delete from root");
+        whileStopped(
+                "create table jobs partition of root for values in (3); insert into root values (3); delete from root");
 
         assertThat(kinds()).containsExactly(DEFINE, CREATE, DELETE);
     }
