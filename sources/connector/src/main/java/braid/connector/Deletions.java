@@ -217,7 +217,7 @@ final class Deletions {
             if (due.isPresent() && !spared.contains(key)) {
                 String cause = due.get().cause;
                 List<Header> header = headers.computeIfAbsent(cause, json -> TableSink.headerOf(Bytes.utf8(json)));
-                writer.write(target, key, null, header, positions.next());
+                writer.write(target, key, null, header, positions.nextAfter(Position.BEFORE_ALL));
                 unsaved.add(key.length() + cause.length());
             }
         }

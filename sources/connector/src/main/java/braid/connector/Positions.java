@@ -38,13 +38,9 @@ final class Positions {
         return reached.compareTo(other) >= 0;
     }
 
+    /** Returns a position above all so far, and below any later one of the capture's. */
     Bytes nextAfter(Position passed) {
         pass(passed);
-        return next();
-    }
-
-    /** Returns a position above all so far, and below any later one of the capture's. */
-    Bytes next() {
         ByteWriter out = encodeWithTime(reached);
         out.writeFixed(epoch, Long.BYTES);
         out.writeFixed(++count, INDEX_BYTES);

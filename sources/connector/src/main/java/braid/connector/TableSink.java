@@ -62,7 +62,7 @@ final class TableSink implements ChangeSink {
     private final Set<String> declaredComplete = new HashSet<>();
 
     private Optional<Checkpoint> latest;
-    private Position marker = new Position(0, 0, 0);
+    private Position marker = Position.BEFORE_ALL;
     private volatile long savedLsn;
     private boolean hasBegun;
 

@@ -12,7 +12,7 @@ import java.util.HexFormat;
  * @param commitMicros the time of that commit, which tells it from one that a restored database has put in its place; or 0
  */
 public record Position(long generation, long lsn, long index, long commitMicros) implements Comparable<Position> {
-    static final Position BEFORE_ALL = new Position(0, 0, 0);
+    public static final Position BEFORE_ALL = new Position(0, 0, 0);
 
     private static final Comparator<Position> ORDER = Comparator.comparingLong(Position::generation)
             .thenComparingLong(Position::lsn)
