@@ -5,6 +5,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
 import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.CheckSaved;
 import braid.protocol.WriteProtocol.RecoverySpan;
@@ -68,9 +69,9 @@ final class EarlierWrites {
 
     /** Returns the ancestry for an opened session's batches, or null while it finds out. */
     @Nullable
-    Integer vouchFor(ProducerSession session) {
+    Integer vouchFor(ProducerSession session, ShardRange slots) {
         int lastRecovery = session.lastRecovery();
-        List<Mark> own = in(session.range);
+        List<Mark> own = in(slots);
         List<Mark> unsure = own.stream()
                 .filter(mark -> mark.survived == null || mark.survived != lastRecovery)
                 .toList();
@@ -78,7 +79,9 @@ final class EarlierWrites {
         if (!unsure.isEmpty()) {
             return null;
         }
-        return own.isEmpty() ? Batch.ANY_ANCESTRY : Batch.ancestryOf(session.began(), lastRecovery);
+        return own.isEmpty() && session.began() == Stamps.NONE
+                ? Batch.ANY_ANCESTRY
+                : Batch.ancestryOf(session.began(), lastRecovery);
     }
 
     private List<Mark> in(ShardRange slots) {

@@ -8,6 +8,7 @@ import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
+import braid.catalog.LossMargin;
 import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -182,12 +183,20 @@ public final class ShardRecovery {
     private void record(Draft draft, List<Recovered> steps) {
         int number = catalog.recoveries().size();
         long shift = Catalog.Recovery.newShift(catalog, context.loop());
+        List<LossMargin> margins = LossMargin.exceededBy(
+                steps.stream()
+                        .filter(step -> !isRecorded(step))
+                        .map(step -> recoveryBy(step, shift))
+                        .toList(),
+                catalog,
+                context.config().tuning().moves().areOn());
         for (Recovered step : steps) {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
                         new Forced(0, recoveryBy(step, shift), step.survivor(), step.missing(), 0)
-                                .amid(catalog.shardMap(), this::hasNotBegun),
+                                .amid(catalog.shardMap(), this::hasNotBegun)
+                                .measuredAgainst(number == catalog.recoveries().size() ? margins : List.of(), catalog),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

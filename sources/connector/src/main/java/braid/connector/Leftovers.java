@@ -5,7 +5,6 @@ import braid.client.NamedWriter;
 import braid.connector.StoredRows.Row;
 import braid.link.Futures;
 import braid.model.ErrorCode;
-import braid.model.Header;
 import braid.postgres.Capture;
 import braid.postgres.Checkpoint;
 import braid.postgres.Position;
@@ -13,7 +12,6 @@ import braid.postgres.SourceConfig;
 import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.wire.Bytes;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,7 +88,7 @@ final class Leftovers {
      *     position beyond that, so only that of a change will do there.
      */
     boolean sweepSome(Checkpoint checkpoint, long savedLsn) throws InterruptedException {
-        Position at = endOf(checkpoint.generation(), savedLsn);
+        Position at = OwnChanges.endOf(checkpoint.generation(), savedLsn);
         if (pending.isEmpty()
                 || savedLsn == 0
                 || checkpoint.heardThroughMicros() == 0 // No survey has said yet which tables there are.
@@ -130,10 +128,7 @@ final class Leftovers {
 
     /** A table waits for its copies, which write the rows that have only moved to another partition. The news come last. */
     private void beginLooks(Checkpoint checkpoint, Map<List<String>, List<String>> unselectedRoots) {
-        List<Table> all = Stream.concat(
-                        checkpoint.tables().values().stream(),
-                        checkpoint.suspended().values().stream().map(Checkpoint.Suspension::table))
-                .toList();
+        List<Table> all = checkpoint.known().toList();
         Map<String, List<Table>> byTarget =
                 all.stream().collect(Collectors.groupingBy(table -> TableNames.of(spec, table)));
         for (String target : pending) {
@@ -181,39 +176,16 @@ final class Leftovers {
         client.await(writer.flush());
         boolean isNews = rows.target().equals(TableNames.ofNews(spec));
         rows.scan(client, (key, row) -> {
-            Bytes drop = dropOf(row, checkpoint);
+            Bytes drop = OwnChanges.of("drop", spec, row.schema(), row.table(), checkpoint);
             gone.add(nameOf(row));
             writer.write(
                     rows.target(),
                     key,
                     isNews ? drop : null,
-                    isNews ? List.of() : List.of(new Header(TableSink.DELETE_HEADER, drop)),
+                    isNews ? List.of() : TableSink.headerOf(drop),
                     positions.nextAfter(at));
             unsaved.add(key.length() + drop.length());
         });
-    }
-
-    /** Returns what the capture would have said, had it seen the table go. */
-    private Bytes dropOf(Row row, Checkpoint checkpoint) {
-        Position at = endOf(checkpoint.generation(), checkpoint.lsn());
-        ObjectNode drop = Json.object().put("op", "drop");
-        drop.putObject("source")
-                .put("connector", "postgresql")
-                .put("name", spec.name())
-                .put("db", config.url().database())
-                .put("schema", row.schema())
-                .put("table", row.table())
-                .put("txId", 0)
-                .put("lsn", at.lsn())
-                .put("ts_ms", checkpoint.commitMicros() / 1000)
-                .put("ts_us", checkpoint.commitMicros())
-                .put("position", at.toString());
-        return Json.write(drop);
-    }
-
-    /** A checkpoint's commit ends at its LSN, and the next commit can begin there. */
-    private static Position endOf(long generation, long checkpointLsn) {
-        return new Position(generation, checkpointLsn - 1, 0);
     }
 
     private boolean selects(Row row, String root) {

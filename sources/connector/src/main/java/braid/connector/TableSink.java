@@ -2,6 +2,7 @@ package braid.connector;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.OwedRows;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.model.Header;
@@ -12,10 +13,12 @@ import braid.postgres.Position;
 import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.source.Connector;
+import braid.source.Connector.TableNotes;
 import braid.source.Source;
 import braid.wire.Bytes;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,12 +26,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a capture's changes to tables, and keeps its checkpoint as the named writer's. It lasts for one epoch. */
 final class TableSink implements ChangeSink {
     /** A delete has no value, so its JSON is in this header. */
-    static final String DELETE_HEADER = "change";
+    private static final String DELETE_HEADER = "change";
 
     private final BraidClient client;
     private final NamedWriter writer;
@@ -36,7 +41,7 @@ final class TableSink implements ChangeSink {
     private final SourceSpec spec;
     private final SharedBySources shared;
     private final UnsavedWrites unsaved;
-    private final BiConsumer<Checkpoint, Set<String>> onSaved;
+    private final BiConsumer<Checkpoint, Map<String, String>> onSaved;
     private final TargetTables targets;
     private final Positions positions;
     private final StateFormat format = new StateFormat();
@@ -51,7 +56,13 @@ final class TableSink implements ChangeSink {
     /** By table id, the first row that this run has written. */
     private final Map<String, Position> firstRows = new HashMap<>();
 
+    /** The ids of the tables that this run has suspended and not defined since. After a migration, no checkpoint has them so. */
+    private final Set<String> suspended = new HashSet<>();
+
+    private final Set<String> declaredComplete = new HashSet<>();
+
     private Optional<Checkpoint> latest;
+    private Position marker = Position.BEFORE_ALL;
     private volatile long savedLsn;
     private boolean hasBegun;
 
@@ -64,7 +75,7 @@ final class TableSink implements ChangeSink {
             Source source,
             Connector.Registry registry,
             SharedBySources shared,
-            BiConsumer<Checkpoint, Set<String>> onSaved) {
+            BiConsumer<Checkpoint, Map<String, String>> onSaved) {
         this.client = client;
         this.writer = writer;
         this.source = source;
@@ -75,14 +86,18 @@ final class TableSink implements ChangeSink {
         this.targets = new TargetTables(client);
         this.positions = new Positions(writer.epoch());
         this.scout = new SweepScout(client, writer, spec.name());
-        this.deletions = new Deletions(client, writer, unsaved, positions);
+        this.deletions = new Deletions(client, writer, unsaved, positions, spec.name());
         this.registry = registry;
-        this.debts = new RowDebts(registry, targets, this::nameOf);
+        this.debts = new RowDebts(client, registry, targets, this::nameOf);
         this.progress = new ProgressWriter(client, writer, spec, targets, positions, debts::lackingErasedRows);
         Optional<StateFormat.State> stored = stateIn(writer, source);
         hasBegun = stored.filter(state -> isPresent(state, source)).isPresent();
         boolean isSwept = hasBegun && stored.orElseThrow().isSwept();
         leftovers = new Leftovers(client, writer, unsaved, spec, positions, isSwept ? Stream.empty() : targets.names());
+        stored.filter(state -> hasBegun).stream() // After a repair, the copies and the leftovers see to those rows.
+                .flatMap(state -> state.sweeps().stream())
+                .filter(due -> targets.identityOf(due.target()) == due.identity())
+                .forEach(deletions::add);
         latest = stored.map(state ->
                 state.checkpoint().suspending(table -> wasDropped(table, state), "Its table in Braid was dropped."));
     }
@@ -124,25 +139,26 @@ final class TableSink implements ChangeSink {
         change.requireWithinLimits();
         String table = nameOf(change.definition());
         progress.onChange();
-        deletions.finishBefore(table, change.position());
         switch (change.op()) {
             case CREATE, UPDATE, READ -> {
                 firstRows.putIfAbsent(change.table(), change.position());
-                writer.put(table, keyOf(change), Bytes.of(change.value()), positions.of(change.position()));
+                write(table, change, Bytes.of(change.value()), List.of());
             }
-            case DELETE -> writer.write(table, keyOf(change), null, headerOf(change), positions.of(change.position()));
+            case DELETE -> write(table, change, null, headerOf(Bytes.of(change.value())));
             case SWEEP -> sweep(change, Sweep.boundOf(change));
             case DEFINE -> {
-                if (beginsFirstCopy(change.definition())) {
-                    note(
-                            List.of(),
-                            List.of(targets.make(table, spec.partitions()).id()));
+                if (suspended.remove(change.table()) || beginsFirstCopy(change.definition())) {
+                    note(TableNotes.ofUnfilled(idOf(table)));
                 }
                 targets.prepare(table, spec.partitions());
                 tell(change);
             }
-            case SUSPEND -> tell(change);
+            case SUSPEND -> {
+                suspended.add(change.table());
+                tell(change);
+            }
             case DROP -> {
+                suspended.remove(change.table());
                 tell(change);
                 if (targets.identityOf(table) != 0) {
                     sweep(change, change.position().toString());
@@ -154,8 +170,8 @@ final class TableSink implements ChangeSink {
 
     @Override
     public boolean isReadyToSweep(Table table, Position olderThan) {
-        Sweep sweep = new Sweep(spec.name(), table, olderThan.toString());
-        return isNeedless(sweep) || scout.hasLooked(sweep, nameOf(table));
+        Sweep sweep = Sweep.of(table, olderThan.toString());
+        return isNeedless(table, sweep) || scout.hasLooked(sweep, nameOf(table));
     }
 
     @Override
@@ -170,7 +186,15 @@ final class TableSink implements ChangeSink {
     }
 
     @Override
+    public void onExcluded(Table table) {
+        if (targets.identityOf(nameOf(table)) != 0) {
+            note(TableNotes.ofExcluded(idOf(nameOf(table))));
+        }
+    }
+
+    @Override
     public void onMarker(Position place) {
+        marker = place;
         if (deletions.arePending()) {
             positions.pass(place);
         }
@@ -185,27 +209,33 @@ final class TableSink implements ChangeSink {
     public CompletableFuture<?> save(Checkpoint checkpoint) {
         if (progressNotedUnder != clusterVersion()) {
             progressNotedUnder = clusterVersion();
-            note(List.of(progress.table().id()), List.of());
+            note(TableNotes.ofProgress(progress.table().id()));
         }
         latest = Optional.of(checkpoint);
         hasBegun = true;
+        declareComplete(checkpoint);
         progress.writeIfReady();
-        sweepBefore(checkpoint);
-        Set<String> unswept = leftovers.pending();
+        sweepLeftovers(checkpoint);
+        List<Deletions.Due> sweeps = deletions.pending();
+        Set<String> unswept = new HashSet<>(leftovers.pending());
+        sweeps.forEach(due -> unswept.add(due.target()));
+        Map<String, String> problems = unswept.stream().collect(Collectors.toMap(table -> table, deletions::problemOf));
+        List<OwedRows> paid = debts.pay(checkpoint, unswept, (table, key) -> deleteErased(table, key, checkpoint));
         Bytes state = format.write(
                 source.identity(),
                 source.beginning().ticket(),
                 checkpoint,
                 table -> targets.identityOf(nameOf(table)),
-                unswept.isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE);
+                leftovers.pending().isEmpty() && clusterVersion() >= StateFormat.SWEPT_SINCE,
+                sweeps.stream().filter(due -> due.lsn() < checkpoint.lsn()).toList());
         CompletableFuture<Void> saved = writer.checkpoint(state).thenRun(() -> {
             savedLsn = checkpoint.lsn();
             if (checkpoint.owed() == null) { // Otherwise the tables have yet to be made, and another follows at once.
-                onSaved.accept(checkpoint, unswept);
+                onSaved.accept(checkpoint, problems);
             }
         });
         progress.prepare(checkpoint, unswept, saved);
-        debts.settle(checkpoint, unswept, saved);
+        debts.settle(paid, saved);
         return saved;
     }
 
@@ -218,32 +248,78 @@ final class TableSink implements ChangeSink {
                                 .noneMatch(other -> other.root().equals(defined.root())));
     }
 
+    /**
+     * After a loss, a table that lacks values has no snapshot, not even for a sweep. The copies write every key again, so that refusal can
+     * give way to a wait for them.
+     */
+    private void declareComplete(Checkpoint checkpoint) {
+        Set<String> unfilled = leftovers.pending();
+        if (unfilled.isEmpty() || !source.beginning().followsLoss() || clusterVersion() < StateFormat.SWEPT_SINCE) {
+            return;
+        }
+        Stream<String> ofRows = checkpoint.known().map(this::nameOf);
+        List<String> due = Stream.concat(ofRows, Stream.of(TableNames.ofNews(spec), TableNames.ofProgress(spec)))
+                .filter(table -> unfilled.contains(table) || table.equals(TableNames.ofProgress(spec)))
+                .filter(declaredComplete::add)
+                .toList();
+        for (String table : due) {
+            note(TableNotes.ofUnfilled(idOf(table)));
+            client.await(client.admin().declareComplete(table));
+        }
+    }
+
     /** Waits until all changes so far are saved. */
     void flush() {
         client.await(writer.flush());
     }
 
+    private void write(String table, CapturedChange change, @Nullable Bytes value, List<Header> headers)
+            throws InterruptedException {
+        Bytes key = Bytes.of(requireNonNull(change.key()));
+        deletions.before(
+                table, change.definition().schema(), change.definition().name(), key, change.position());
+        writer.write(table, key, value, headers, positions.of(change.position()));
+        debts.onWritten(table, key);
+    }
+
+    /** Nothing tells any more which partition had the row, so the header names the table in Braid's spelling. */
+    private void deleteErased(String table, Bytes key, Checkpoint checkpoint) {
+        String[] root = TableNames.rootIn(spec, table).split("\\.", 2);
+        List<Header> header = headerOf(OwnChanges.of("d", spec, root[0], root[1], checkpoint));
+        writer.write(table, key, null, header, positions.nextAfter(marker));
+        progress.onChange();
+    }
+
     private void sweep(CapturedChange cause, String olderThan) throws InterruptedException {
-        Sweep sweep = new Sweep(spec.name(), cause.definition(), olderThan);
-        if (!isNeedless(sweep) && !scout.hasFoundNothingFor(sweep)) {
-            deletions.begin(sweep.in(nameOf(cause.definition())), cause);
+        Sweep sweep = Sweep.of(cause.definition(), olderThan);
+        if (!isNeedless(cause.definition(), sweep) && !scout.hasFoundNothingFor(sweep)) {
+            String target = nameOf(cause.definition());
+            boolean isTruncation = cause.op() == CapturedChange.Op.SWEEP
+                    && olderThan.equals(cause.position().toString());
+            String json = Bytes.of(cause.value()).text();
+            deletions.begin(
+                    new Deletions.Due(
+                            target,
+                            targets.identityOf(target),
+                            sweep,
+                            isTruncation,
+                            cause.position().lsn(),
+                            json),
+                    cause.position());
         }
     }
 
     /** A first copy into a new table leaves no older row, which spares a read of all that it wrote. */
-    private boolean isNeedless(Sweep sweep) {
-        Position first = firstRows.get(sweep.table().id());
-        return targets.isNew(nameOf(sweep.table()))
+    private boolean isNeedless(Table table, Sweep sweep) {
+        Position first = firstRows.get(table.id());
+        return targets.isNew(nameOf(table))
                 && (first == null || first.toString().compareTo(sweep.olderThan()) >= 0);
     }
 
-    private void sweepBefore(Checkpoint checkpoint) {
+    /** They wait for the other deletes, which can be of the same rows. */
+    private void sweepLeftovers(Checkpoint checkpoint) {
         try {
-            if (deletions.arePending()) {
-                progress.onChange();
-                deletions.finishBelow(checkpoint.lsn());
-            }
-            if (leftovers.sweepSome(checkpoint, savedLsn)) {
+            if (!deletions.arePending() && leftovers.sweepSome(checkpoint, savedLsn)) {
                 progress.onChange();
             }
         } catch (InterruptedException stopped) {
@@ -252,8 +328,12 @@ final class TableSink implements ChangeSink {
         }
     }
 
-    private void note(List<Integer> progressTables, List<Integer> unfilled) {
-        client.await(registry.note(new Connector.TableNotes(progressTables, unfilled, List.of())));
+    private void note(TableNotes notes) {
+        client.await(registry.note(notes));
+    }
+
+    private int idOf(String table) {
+        return targets.make(table, spec.partitions()).id();
     }
 
     private void tell(CapturedChange news) {
@@ -272,11 +352,7 @@ final class TableSink implements ChangeSink {
         return namesByRoot.computeIfAbsent(table.root(), root -> TableNames.of(spec, table));
     }
 
-    private static Bytes keyOf(CapturedChange change) {
-        return Bytes.of(requireNonNull(change.key()));
-    }
-
-    static List<Header> headerOf(CapturedChange change) {
-        return List.of(new Header(DELETE_HEADER, Bytes.of(change.value())));
+    static List<Header> headerOf(Bytes json) {
+        return List.of(new Header(DELETE_HEADER, json));
     }
 }

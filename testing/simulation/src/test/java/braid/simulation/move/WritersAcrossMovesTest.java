@@ -1,6 +1,5 @@
 package braid.simulation.move;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +17,6 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.WriteProtocol;
 import braid.shard.Registers;
 import braid.shard.Shard;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.RangeMoves;
 import braid.simulation.SimCluster;
 import braid.simulation.SimHttp;
@@ -115,9 +113,9 @@ class WritersAcrossMovesTest extends Story {
         assertThat(isToldAtItsNextWrite(false)).isTrue();
     }
 
-    @ExpectedToFail
+    @Test
     void aWriterHearsOfItsLossAtItsNextWriteThoughTwoRestoresGaveANumberTwice() {
-        assertThat(isToldAtItsNextWrite(true)).as(SYMPTOM).isTrue();
+        assertThat(isToldAtItsNextWrite(true)).isTrue();
     }
 
     /** A restore undoes a split and a write to its upper half. The shard then moves whole, and the writer writes to the lower half. */
