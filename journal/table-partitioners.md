@@ -34,3 +34,5 @@ A hashed topic's placement follows from its tables' ranges, and some cannot matc
 | **No topic if the doctor would name it** | Chosen. `--unaligned` gives it one. |
 
 **What is left.** An unusual topic that came first keeps its topic when a usual one follows, and a pinned table can differ from a hashed one. The doctor names both.
+
+No fix is left for these. A table by prefix must keep a prefix's keys together, and a pinned one must follow its producer, so neither can place keys as a usual table does. A record that has an offset cannot move. That leaves refusals, and a request never says that two topics are joined. To refuse the later, usual topic would let one odd table take the topics of all tables of its size.

@@ -24,4 +24,6 @@ These were reasoned about, and not built:
 | Send plain batches through an intake | The rest is then saved whenever there is room, behind the retry and newer writes. |
 | Hide every part until all are stored | Exact, but it needs a commit across shards, in which one full shard holds up the readers of the others. |
 
+Only the last of these is exact, and it is the one fix left. With any other, one shard has shown its part to readers before the other is known to have room for good.
+
 **Test.** `KafkaFullDisksTest`.

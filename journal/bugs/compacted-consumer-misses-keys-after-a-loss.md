@@ -10,4 +10,4 @@
 
 **What is left.** The margin is taken from the settings that outlast the loss. If a shorter one was set and lost, the cluster is byte for byte one in which it was not, so only refusing every offset after every loss could tell the consumer.
 
-**Tests.** `CompactedRestoreTest`, and two in `CompactedGroupsTest`. The cases within the margin fail without the kept rows. With real programs, librdkafka was told after a restore and after a recovery. Streams' tables, global tables and Connect ended right both within the margin and beyond it.
+**Tests.** `CompactedRestoreTest`, and two in `CompactedGroupsTest`. The cases within the margin fail without the kept rows. With real programs, librdkafka was told after a restore and after a recovery. Within the margin, Streams' tables, global tables and Connect went on. Beyond it, so did Connect, and the global table at its second start, while a table whose group had committed too late got the error.

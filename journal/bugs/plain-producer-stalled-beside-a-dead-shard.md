@@ -39,3 +39,9 @@ Kafka's protocol answers a connection's requests in order. So the healthy batch'
 A retriable error is the two fixes above, and a hang-up is the same to a client. No fix exists on one connection.
 
 For pinned tables, the metadata could name a broker for each shard, so that clients open a connection for each. That changes how all clients are routed, and was not built. A hashed table's batch spans all shards, so it would not help there.
+
+## Why the repeats cannot be ended
+
+A request can hold a batch for a healthy shard and one for a shard that has just lost its majority, which no node knows yet. The first is saved. The request has one answer, so it waits, fails the second batch, or has it retried, and the last two were the fixes above. If it waits, the client times out and sends the first batch again. That retry has no number, so it equals a new send of the same records.
+
+Holding back later batches would make repeats fewer and not end them, and would keep healthy shards' records from their readers. So this is now listed as a limit.

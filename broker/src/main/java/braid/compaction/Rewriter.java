@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.SearchTime;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -134,7 +135,7 @@ final class Rewriter {
                     .thenCompose(made -> list(
                             claim,
                             made.file,
-                            listing -> withLosses(withKeyless(listing, values, keyless.get()), claim, made)
+                            listing -> withLosses(withKeyless(listing, values, keyless.get()), claim, made, List.of())
                                     .replacing(List.of(), made.file.orElse(null), through[0])))
                     .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
@@ -155,13 +156,13 @@ final class Rewriter {
                     .thenCompose(made -> list(
                             claim,
                             made.file,
-                            listing -> withLosses(listing, claim, made)
+                            listing -> withLosses(listing, claim, made, inputs)
                                     .replacing(inputs, made.file.orElse(null), Stamps.NONE)));
         });
     }
 
     /** Notes the rows that have gone for their age. It calls the rewrite off if they are wanted by now. */
-    private Listing withLosses(Listing listing, Claim claim, Made made) {
+    private Listing withLosses(Listing listing, Claim claim, Made made, List<ValueFile> inputs) {
         TableValues values = claim.values;
         List<Position> expired = made.givenUp.expired();
         Horizon now = values.horizon(context.catalog());
@@ -178,7 +179,12 @@ final class Rewriter {
                 : Math.min(rules.tombstoneMillis() + ValueAges.GRACE_MILLIS / 3, Stamps.toMillis(claim.name.claim()));
         long trimmedBy = claim.name.claim() - Stamps.ofMillis(keptMillis);
         boolean isPinned = values.isPinned(context.catalog());
-        Listing noted = listing.withExpired(isPinned ? expired : List.of())
+        long lead = Stamps.ofMillis(Math.min(
+                SearchTime.MOST_LEAD_MILLIS, inputs.stream().mapToLong(ValueFile::timeLead).reduce(0, Math::max)));
+        Listing noted = listing.withExpired(expired.stream()
+                        .filter(row -> isPinned)
+                        .map(row -> new Position(row.stamp() + lead, row.partition(), row.sequence()))
+                        .toList())
                 .withForgotten(made.givenUp.deletes().stream()
                         .filter(row -> isPinned && values.shard().registers().version() >= 9)
                         .map(row -> new Position(Math.max(trimmedBy, row.stamp()), row.partition(), row.sequence()))

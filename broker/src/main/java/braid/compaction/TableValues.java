@@ -68,7 +68,8 @@ public record TableValues(Shard shard, int table) {
      * @param through the stamp up to which they have the table's changes
      * @param discarded the {@link Keeping#discarded} after which they were begun
      * @param gap set if changes were trimmed before they got here
-     * @param expired for a pinned table, each partition's last change that is gone though no later one may have replaced it
+     * @param expired for a pinned table, each partition's last change that is gone though no later one may have replaced it. The stamp is
+     *     raised by as much as producers' timestamps may have been ahead
      * @param forgotten for a pinned table, each partition's last delete that is gone. The stamp says when the values that it hid were last readable
      * @param voidThrough the stamp up to which all rows are to go, since changes that may have replaced them are lost
      */

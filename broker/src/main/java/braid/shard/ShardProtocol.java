@@ -180,6 +180,14 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** A trimmed record whose producer's timestamp lies after its trim. */
+    public record Ahead(long partition, long stamp, long timestamp) {}
+
+    /** Tells a shard of such records that one of its predecessors is about to trim. */
+    @Since(9)
+    @Tag(2700)
+    public record NoteTimesAhead(int shard, List<Ahead> records) implements ToShard<Stamped> {}
+
     /**
      * Asks for the last change of each of a feed's streams up to a layout, of which and before which the shard keeps none.
      *

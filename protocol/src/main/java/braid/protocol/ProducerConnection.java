@@ -11,9 +11,10 @@ import java.util.Arrays;
  *
  * @param id a random number
  * @param exclusiveName unless 0, a hash that the producer shares with those that it replaces, and that replace it
+ * @param unused how many numbers right before the batch's belong to batches that the frontend has refused for good
  */
 public record ProducerConnection(
-        long id, Client client, Answered answered, @Since(9) long exclusiveName) {
+        long id, Client client, Answered answered, @Since(9) long exclusiveName, @Since(9) int unused) {
     /** The software that the client has named. */
     public enum Client {
         /** Keeps a batch whole, and goes on at another node while batches are unanswered. */
@@ -65,7 +66,7 @@ public record ProducerConnection(
     }
 
     public ProducerConnection(long id, Client client, Answered answered) {
-        this(id, client, answered, 0);
+        this(id, client, answered, 0, 0);
     }
 
     public ProducerConnection(long id, Client client) {

@@ -1,5 +1,15 @@
 package braid.shard.subscription;
 
+import braid.shard.ShardProtocol.Ahead;
+import braid.shard.ShardProtocol.NoteTimesAhead;
+import braid.wire.Bytes;
+import braid.shard.move.Inheritance;
+import braid.peer.NodeContext;
+import braid.model.Stamps;
+import braid.model.ShardRange;
+import braid.model.ShardMap;
+import braid.model.ErrorCode;
+import braid.link.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
@@ -34,40 +44,74 @@ public record TimesAhead(List<Ahead> records) {
 
     private static final int MOST = 256;
 
-    /** No clock or time zone is further out. One timestamp in the wrong unit must not end a topic's searches for good. */
-    private static final long MOST_LEAD_MILLIS = 86_400_000;
+    /** Has the note follow its partitions to other shards. */
+    static final class Inherited implements Inheritance.Part {
+        @Override
+        public boolean joins(String key) {
+            return key.equals(KEY);
+        }
 
-    public record Ahead(long partition, long stamp, long timestamp) {}
+        @Override
+        public List<Registers.Register> bequest(Shard ended, long from, long to) {
+            return Stream.ofNullable(ended.registers().get(KEY)).toList();
+        }
+
+        @Override
+        public Bytes join(String key, List<Bytes> values) {
+            return Records.encode(
+                    TimesAhead.class,
+                    highestOf(values.stream().flatMap(value -> Records.decode(TimesAhead.class, value).records.stream())));
+        }
+    }
 
     /** Returns whether some partitions are known to have had a record up to a stamp whose timestamp is at or after a time. */
     public static boolean reach(Shard shard, PartitionSet partitions, long through, long millis) {
         return in(shard).stream()
                 .anyMatch(each ->
-                        each.timestamp >= millis && each.stamp <= through && partitions.contains(each.partition));
+                        each.timestamp() >= millis && each.stamp() <= through && partitions.contains(each.partition()));
     }
 
     /** Notes those that a trim is about to remove. It reads no file whose highest time is before the trim's. */
-    static CompletableFuture<?> note(Shard shard, TableStamps trim, Dates dates, Loop loop) {
+    static CompletableFuture<?> note(Shard shard, TableStamps trim, NodeContext context) {
         if (shard.registers().version() < 9) {
             return completedFuture(null);
         }
         Map<Long, Ahead> found = new TreeMap<>();
         CompletableFuture<Void> read = completedFuture(null);
         for (var part : trim.split(PartitionSet.ALL).entrySet()) {
-            read = read.thenCompose(earlier -> find(shard, part.getValue(), part.getKey(), dates, loop, found));
+            read = read.thenCompose(earlier -> find(shard, part.getValue(), part.getKey(), context.catalog().dates(), context.loop(), found));
         }
         return read.thenCompose(all -> {
-            List<Ahead> before = in(shard);
-            List<Ahead> highest = Stream.concat(before.stream(), found.values().stream())
-                    .distinct()
-                    .sorted(Comparator.comparingLong(Ahead::timestamp).reversed())
-                    .limit(MOST)
-                    .toList();
-            return highest.equals(before)
-                    ? completedFuture(0L)
-                    : shard.update(List.of(new Registers.Put(
-                            KEY, Registers.Put.ANY, Records.encode(TimesAhead.class, new TimesAhead(highest)))));
+            List<Ahead> records = List.copyOf(found.values());
+            ShardMap map = context.catalog().shardMap();
+            ShardRange own = map.range(shard.id());
+            // A search no longer asks an ended shard once its history is gone.
+            return add(shard, records).thenCompose(added -> Futures.all(map.ranges().stream()
+                    .filter(next -> !records.isEmpty() && own != null && !own.isOpen() && next.isOpen() && next.overlaps(own.from(), own.to()))
+                    .map(next -> context.leaders().call(new NoteTimesAhead(next.shard(), records)))
+                    .toList()));
         });
+    }
+
+    static CompletableFuture<Long> add(Shard shard, List<Ahead> more) {
+        List<Ahead> before = in(shard);
+        TimesAhead after = highestOf(Stream.concat(before.stream(), more.stream()));
+        Registers.Register stored = shard.registers().get(KEY);
+        if (after.records.equals(before)) {
+            return completedFuture(Stamps.NONE);
+        }
+        return shard.update(List.of(new Registers.Put(
+                        KEY, stored == null ? Registers.Put.ABSENT : stored.stamp(), Records.encode(TimesAhead.class, after))))
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
+                        ? add(shard, more)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static TimesAhead highestOf(Stream<Ahead> all) {
+        return new TimesAhead(all.distinct()
+                .sorted(Comparator.comparingLong(Ahead::timestamp).reversed())
+                .limit(MOST)
+                .toList());
     }
 
     private static CompletableFuture<Void> find(
@@ -90,11 +134,11 @@ public record TimesAhead(List<Ahead> records) {
                 change.read(in);
                 if (change.hasTimestamp()
                         && change.timestamp() >= least
-                        && change.timestamp() - least < MOST_LEAD_MILLIS) {
+                        && change.timestamp() - least < SearchTime.MOST_LEAD_MILLIS) {
                     found.merge(
                             run.partition(),
                             new Ahead(run.partition(), run.stamp(), change.timestamp()),
-                            (one, other) -> other.timestamp > one.timestamp ? other : one);
+                            (one, other) -> other.timestamp() > one.timestamp() ? other : one);
                 }
             }
         }

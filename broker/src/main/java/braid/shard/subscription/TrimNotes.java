@@ -1,5 +1,6 @@
 package braid.shard.subscription;
 
+import braid.shard.ShardProtocol.NoteTimesAhead;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.AdoptedVersion;
@@ -64,6 +65,8 @@ public final class TrimNotes {
     public TrimNotes(NodeContext context, Shards shards) {
         this.context = context;
         DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
+        shards.observe(new TimesAhead.Inherited());
+        shards.serve(NoteTimesAhead.class, (shard, note) -> TimesAhead.add(shard, note.records()).thenApply(Stamped::new));
         shards.serve(NoteEmptied.class, this::noteEmptied);
         shards.serve(FindUnchanged.class, this::findUnchanged);
     }
@@ -72,7 +75,7 @@ public final class TrimNotes {
     public CompletableFuture<?> noteThrough(Shard shard, TableStamps through) {
         return forEachFeed(through, (feed, end) -> note(shard, feed, end, false))
                 .thenCompose(noted ->
-                        TimesAhead.note(shard, through, context.catalog().dates(), context.loop()))
+                        TimesAhead.note(shard, through, context))
                 .exceptionally(unreadable -> null);
     }
 

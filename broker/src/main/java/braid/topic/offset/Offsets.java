@@ -1,5 +1,6 @@
 package braid.topic.offset;
 
+import braid.compaction.CompactionProtocol.ValueLogFacts;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -145,14 +146,14 @@ public final class Offsets {
                                 .readCompacted(request.position())));
     }
 
-    /** Finds out whether a partition has a record within its retention that only the latest values can give. */
+    /** Finds out whether a partition has an offset within its retention that only the latest values can give. */
     public static CompletableFuture<Boolean> hasCompactedRecords(NodeContext context, Feed topic, int partition) {
         return context.leaders().acrossMoves(map -> {
             ValueLog log = ValueLog.of(context, map, topic, partition);
+            StreamCounts counts = new StreamCounts(context.leaders(), map, topic, partition);
             return log == null
                     ? completedFuture(false)
-                    : trimmedThrough(new StreamCounts(context.leaders(), map, topic, partition))
-                            .thenCompose(log::hasLastingRows);
+                    : trimmedThrough(counts).thenCompose(trimmed -> log.beginsBeforeHistory(trimmed, counts));
         });
     }
 
@@ -487,7 +488,7 @@ public final class Offsets {
         return log == null || !log.keeping().standsInFor(first.stamp())
                 ? completedFuture(null)
                 : log.describe(first.stamp(), context.catalog()).thenAccept(facts -> {
-                    if (facts.lastTimestamp() >= millis) {
+                    if (facts.lastTimestamp() >= millis || hasExpiredSince(facts, millis)) {
                         throw new BraidException(
                                 ErrorCode.CURSOR_EXPIRED, "A compacted record may be from that time or later.");
                     }
@@ -502,15 +503,18 @@ public final class Offsets {
                 : trimmedThrough()
                         .thenCompose(trimmed -> log.describe(trimmed, context.catalog()))
                         .thenApply(facts -> {
-                            long last = facts.expiredThrough();
-                            if (last != Stamps.NONE && context.catalog().dates().millisOf(last) >= millis) {
+                            if (hasExpiredSince(facts, millis)) {
                                 throw new BraidException(
                                         ErrorCode.CURSOR_EXPIRED,
                                         "Retention has removed records up to %s. Seek to the beginning, or to a later time."
-                                                .formatted(timeOf(last)));
+                                                .formatted(timeOf(facts.expiredThrough())));
                             }
                             return start;
                         });
+    }
+
+    private boolean hasExpiredSince(ValueLogFacts facts, long millis) {
+        return facts.expiredThrough() != Stamps.NONE && context.catalog().dates().millisOf(facts.expiredThrough()) >= millis;
     }
 
     private CompletableFuture<Point> pastForgotten(long sinceMillis) {

@@ -63,11 +63,11 @@ record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
         return leaders.call(new DescribeValueLog(shard, partition, trimmedThrough));
     }
 
-    /** Finds out whether it has a row that is within the topic's retention. */
-    CompletableFuture<Boolean> hasLastingRows(long trimmedThrough) {
+    /** Finds out whether the partition begins before its history, if only with records that later ones have replaced. */
+    CompletableFuture<Boolean> beginsBeforeHistory(long trimmedThrough, StreamCounts counts) {
         return trimmedThrough == Stamps.NONE || !keeping.standsInFor(trimmedThrough)
                 ? CompletableFuture.completedFuture(false)
-                : start(trimmedThrough, true).thenCombine(positionAt(trimmedThrough), (start, last) -> last > start);
+                : start(trimmedThrough, true).thenCombine(counts.through(trimmedThrough), (start, ofHistory) -> ofHistory > start);
     }
 
     /** Refuses unless the history is gone because it was due to be compacted. A size limit does not wait for {@code min.compaction.lag.ms}. */

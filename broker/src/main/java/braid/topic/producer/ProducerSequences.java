@@ -290,7 +290,7 @@ public final class ProducerSequences {
         Answered answered = batch.connection().answered();
         boolean mayHideARetry = reusesNumber && !answered.hasFailedBeside(batch.epoch(), batch.sequence());
         boolean isInTurn = sameEpoch
-                ? plus(batch.sequence(), -mark.next) <= mark.skipped
+                ? plus(batch.sequence(), -mark.next) - batch.connection().unused() <= mark.skipped
                 : batch.epoch() > mark.epoch && batch.sequence() == 0;
         if (mayHideARetry) {
             unanswered = unanswered.with(mark.recent, now);

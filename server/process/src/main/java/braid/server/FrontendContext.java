@@ -66,7 +66,7 @@ public final class FrontendContext {
     private volatile boolean hasWitnesses = true;
     private volatile Map<Integer, DeletedRecords> deleted = Map.of();
     private volatile boolean hasGroupsInDoubt;
-    private volatile boolean hasValueFacts;
+    private volatile boolean hasAllFields;
     private volatile ShardMap shardMap = ShardMap.NONE;
 
     /** Belongs to the node's loop. */
@@ -230,14 +230,14 @@ public final class FrontendContext {
         return keepingOf(table).keyFacts().allKeyedIn() != 0;
     }
 
-    /** Returns whether the cluster's version lets shards say what a compacted topic has given up. */
-    public boolean hasValueFacts() {
-        return hasValueFacts;
+    /** See {@link Keeping#hasAllFields}. */
+    public boolean hasAllFields() {
+        return hasAllFields;
     }
 
     /** Gives the present millisecond if a topic's committed offsets are to be dated, since it may give up tombstones; or 0. */
     public CompletableFuture<Long> timeOfCommitIn(Feed feed) {
-        return hasValueFacts && feed.isPinned() && keepingOf(feed).latest()
+        return hasAllFields && feed.isPinned() && keepingOf(feed).latest()
                 ? now()
                 : CompletableFuture.completedFuture(0L);
     }
@@ -397,7 +397,7 @@ public final class FrontendContext {
         kept = Keeping.follow(catalog, Keeping::latest);
         deleted = DeletedRecords.follow(catalog);
         Runnable copy = () -> {
-            hasValueFacts = Keeping.hasAllFields(catalog);
+            hasAllFields = Keeping.hasAllFields(catalog);
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             shardMap = catalog.shardMap().ranges().isEmpty() ? shardMap : catalog.shardMap();

@@ -136,7 +136,7 @@ final class TimeSearch {
             Goal goal,
             long millis,
             @Nullable Throwable refusal) {
-        boolean isStrict = refusal != null && call.context().hasValueFacts() && !call.restoresAStore();
+        boolean isStrict = refusal != null && call.context().hasAllFields() && !call.restoresAStore();
         return call.caller()
                 .offset(feed, stream, isStrict ? Goal.UNEXPIRED_SINCE : Goal.EARLIEST, isStrict ? millis : 0)
                 .thenCompose(start -> {

@@ -98,7 +98,7 @@ public final class Produce {
                 handedOver = production.handOver(topic.name(), data, answer, handedOver);
             }
         }
-        call.connection().beforeReply(() -> call.connection().answers.onReply(production.reply, production.numbered));
+        call.connection().beforeReply(production::onReply);
         return handedOver
                 .thenRun(() -> {
                     if (!call.caller().outbox.isCrowded()) {
@@ -107,6 +107,13 @@ public final class Produce {
                 })
                 .thenCompose(inOrder -> Futures.all(production.outcomes))
                 .thenApply(done -> production.reply);
+    }
+
+    private void onReply() {
+        if (call.isFromLibrdkafka()) {
+            call.connection().answers.keepOffsetsOfRetries(numbered, noOffset());
+        }
+        call.connection().answers.onReply(reply, numbered);
     }
 
     /** Only Java's client keeps -1 for a whole batch. librdkafka counts up from it, into other records' offsets. */
@@ -183,6 +190,23 @@ public final class Produce {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
+        try {
+            return trySave(table, decoded, answer, assurance, onStarted);
+        } catch (BraidException refusal) {
+            if (decoded.batch().hasProducerId() && refusal.code() == ErrorCode.INVALID_ARGUMENT) {
+                call.connection().answers.onTurnedAway(new Asked(new Place(table.id(), data.index()), decoded, answer));
+            }
+            throw refusal;
+        }
+    }
+
+    private @Nullable CompletableFuture<?> trySave(
+            Feed table,
+            Decoded decoded,
+            PartitionProduceResponse answer,
+            Assurance assurance,
+            Consumer<CompletableFuture<Long>> onStarted) {
+        Broker broker = call.broker();
         List<Integer> keyless = broker.context.isCompacting(table) ? decoded.keyless() : List.of();
         if (!keyless.isEmpty()) {
             answer.setRecordErrors(keyless.stream()
@@ -208,7 +232,7 @@ public final class Produce {
         }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
         if (Topics.partitionsOf(table) > 1) {
-            Sent sent = sent(table, decoded.batch(), data.index(), saved);
+            Sent sent = sent(table, decoded.batch(), answer.index(), saved);
             CompletableFuture<?> earlier = checkKeyOrder(table, sent, decoded);
             if (earlier != null) {
                 return earlier;
@@ -271,6 +295,7 @@ public final class Produce {
         Outbox.IntakeId intake = call.caller().outbox.intakeOf(table, partition);
         call.connection().departure.onWrite(intake.shardAmong(table.shards()));
         Client client = call.isFromJava() ? Client.JAVA : call.isFromLibrdkafka() ? Client.LIBRDKAFKA : Client.OTHER;
+        int unused = client == Client.OTHER && call.context().hasAllFields() ? call.connection().answers.unusedBefore(asked) : 0;
         return call.caller()
                 .outbox
                 .add(
@@ -289,7 +314,7 @@ public final class Produce {
                                         call.connection().id,
                                         client,
                                         call.connection().answers.before(asked),
-                                        ExclusiveProducers.nameOf(call, batch.producerId()))))
+                                        ExclusiveProducers.nameOf(call, batch.producerId()), unused)))
                 .whenComplete((offset, failure) -> {
                     if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
                         asked.refusal = refusal.code();

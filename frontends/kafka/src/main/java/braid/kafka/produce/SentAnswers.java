@@ -44,7 +44,57 @@ public final class SentAnswers {
 
     private record Last(long producer, Answered answered) {}
 
+    /** Some of a producer's sequence numbers, from one up to another. */
+    private record Numbers(long producer, int epoch, int from, int to) {
+        static Numbers of(Asked batch) {
+            return new Numbers(batch.producer, batch.epoch, batch.sequence, (batch.sequence + batch.count) & Integer.MAX_VALUE);
+        }
+
+        boolean areRightBefore(Asked batch) {
+            return producer == batch.producer && epoch == batch.epoch && to == batch.sequence;
+        }
+    }
+
     private final Map<Place, Last> byPlace = new HashMap<>();
+
+    /** Those of the last batches that were refused for good before any intake had seen them. */
+    private final Map<Place, Numbers> turnedAway = new HashMap<>();
+
+    /** Those of a partition's last batch, if the producer was told to send that again. */
+    private final Map<Place, Numbers> toBeRetried = new HashMap<>();
+
+    void onTurnedAway(Asked batch) {
+        Numbers own = Numbers.of(batch);
+        turnedAway.merge(
+                batch.place,
+                own,
+                (earlier, later) -> earlier.areRightBefore(batch) ? new Numbers(own.producer, own.epoch, earlier.from, own.to) : own);
+    }
+
+    /** Returns how many numbers right before a batch's were turned away. kafkajs gives them to its next batch, and sarama does not. */
+    int unusedBefore(Asked batch) {
+        Numbers unused = turnedAway.get(batch.place);
+        if (unused != null && unused.from == batch.sequence) {
+            turnedAway.remove(batch.place);
+        }
+        return unused != null && unused.areRightBefore(batch) ? (unused.to - unused.from) & Integer.MAX_VALUE : 0;
+    }
+
+    /**
+     * Has librdkafka retry a saved batch too if it is about to retry the one before. It would take this success for that one's, and
+     * report that without an offset. To be called as a reply leaves.
+     */
+    void keepOffsetsOfRetries(List<Asked> batches, long noOffset) {
+        for (Asked batch : batches) {
+            Numbers before = toBeRetried.remove(batch.place);
+            if (before != null && before.areRightBefore(batch) && batch.answer.baseOffset() >= 0) {
+                batch.answer.setErrorCode(Errors.REQUEST_TIMED_OUT.code()).setBaseOffset(noOffset);
+            }
+            if (Errors.forCode(batch.answer.errorCode()).exception() instanceof RetriableException) {
+                toBeRetried.put(batch.place, Numbers.of(batch));
+            }
+        }
+    }
 
     Answered before(Asked batch) {
         Last last = byPlace.get(batch.place);

@@ -1,5 +1,15 @@
 package braid.simulation.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import java.time.Duration;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.RangeMoves;
+import braid.model.Table;
+import braid.config.NodeConfig.Moves;
+import braid.catalog.RangeMove;
+import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.ExpectedToFail;
@@ -75,6 +85,52 @@ final class CompactedSeeksTest extends TopicStory {
 
         assertThat(seek(before).errorCode()).isNotZero();
         assertThat(seek(between).offset()).isEqualTo(1);
+    }
+
+    @Test
+    void aSearchByTimeIsToldOfAnExpiredCompactedRecordWhoseTimestampWasAhead() {
+        startCluster();
+        create("cleanup.policy=compact,delete", "retention.ms=40000");
+        long due = nowMillis() + 600_000;
+        writeAt(due, "a=1");
+        pass(90);
+        assertThat(fetch(0).errorCode()).isNotZero();
+        writeAt(due + 1_000, "b=1");
+
+        assertThat(seek(due).errorCode()).isNotZero();
+        assertThat(seek(due + 1_000).offset()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, PAST_HISTORY})
+    void aSearchByTimeIsToldOfSuchARecordAfterAMove(int secondsBeforeTheMove) {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(HISTORY_SECONDS)), SMALL.withMoves(new Moves(false, 20_000_000))), 4, 1);
+        connect();
+        create();
+        long due = nowMillis() + 600_000;
+        writeAt(due, "a=1");
+        pass(secondsBeforeTheMove);
+        RangeMoves.start(cluster, List.of(0), List.of(new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
+        await(() -> leaderOf(Catalog.SHARD).node().context().catalog().shardMap().range(0) == null);
+        writeAt(due + 1, "b=1");
+
+        assertThat(seek(due + 1).offset()).isEqualTo(1);
+        assertThat(seek(due).errorCode()).isNotZero();
+    }
+
+    @ExpectedToFail
+    void aSearchByTimeIsToldOfARemovedRecordThatWasOnlyALittleAhead() {
+        startCluster(keeping(Duration.ofSeconds(80)));
+        create();
+        long due = nowMillis() + 1_000;
+        writeAt(due, "a=1");
+        pass(2);
+        List.of(0, 1).forEach(shard -> save(keyIn(shard)));
+        pass(160);
+        assertThat(fetch(0).errorCode()).isNotZero();
+        write("b=1");
+
+        assertThat(seek(due).errorCode()).as(ExpectedToFail.SYMPTOM).isNotZero();
     }
 
     @ExpectedToFail

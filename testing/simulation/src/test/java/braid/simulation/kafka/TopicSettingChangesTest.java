@@ -44,6 +44,23 @@ final class TopicSettingChangesTest extends TopicStory {
     }
 
     @Test
+    void offsetsOfReplacedRecordsOutlastTheEndOfCompaction() {
+        // Without a margin, a record goes while its replacement is still in the history.
+        startCluster(new Policy(Duration.ofSeconds(40), 1 << 30, Policy.DEFAULT.replaceAfter()));
+        create("cleanup.policy=compact");
+        write("a=1");
+        pass(25);
+        write("a=2");
+        await(() -> readFromTheBeginning().equals(all(1)));
+
+        alter("cleanup.policy=delete", "retention.ms=-1");
+        pass(60);
+
+        assertThat(seek(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset()).isZero();
+        assertThat(readFrom(0)).isEqualTo(all(1));
+    }
+
+    @Test
     void compactedRecordsOutlastAMoveAfterTheEndOfCompaction() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(4)), SMALL.withMoves(new Moves(false, 20_000_000))), 4, 1);
         connect();

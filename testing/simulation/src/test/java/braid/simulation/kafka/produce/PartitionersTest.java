@@ -145,7 +145,7 @@ final class PartitionersTest extends Story {
     }
 
     /** sarama does not give the numbers of a refused batch to the next one. */
-    @ExpectedToFail
+    @Test
     void anIdempotentProducerGoesOnAfterABatchThatDidNotFitThePartitioner() {
         declare(Partitioner.MURMUR2);
         HandProducer producer = new HandProducer(cluster, Library.SARAMA.software, 0);
@@ -156,14 +156,16 @@ final class PartitionersTest extends Story {
                 .findFirst()
                 .orElseThrow();
         List<Errors> answers = new ArrayList<>();
-        for (String key : List.of(good, bad, good)) {
+        for (String key : List.of(good, bad, good, bad, bad, good)) {
             var batch = producer.numbered(0, answers.size(), HandProducer.record(1, key, "value"));
             answers.add(Errors.forCode(world.await(producer.send(HandProducer.to(topic, partition, batch)))
                     .errorCode()));
         }
 
-        assertThat(answers).startsWith(NONE, INVALID_RECORD);
-        assertThat(answers.get(2)).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(answers).containsExactly(NONE, INVALID_RECORD, NONE, INVALID_RECORD, INVALID_RECORD, NONE);
+        var overtaking = producer.numbered(0, answers.size() + 1, HandProducer.record(1, good, "value"));
+        assertThat(world.await(producer.send(HandProducer.to(topic, partition, overtaking))).errorCode())
+                .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
     }
 
     @Test
