@@ -44,6 +44,10 @@ public record Source(
             return new Beginning(ticket, lossesOf(catalog));
         }
 
+        public boolean followsLoss() {
+            return losses != 0;
+        }
+
         boolean precedesLossIn(Catalog catalog) {
             return losses != lossesOf(catalog);
         }
@@ -106,6 +110,10 @@ public record Source(
 
     Source revised(Beginning begun, Wish wished, int holder, long drawn) {
         return new Source(spec, identity, begun, wished, holder, drawn, "");
+    }
+
+    Source revised(SourceSpec settings, int holder, long drawn) {
+        return new Source(settings, identity, beginning, wish, holder, drawn, "");
     }
 
     Source claimedWith(String hash) {

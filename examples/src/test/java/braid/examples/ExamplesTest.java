@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -222,6 +223,60 @@ class ExamplesTest {
             await(() -> braid.groups().show("users").join().streams().stream()
                     .allMatch(stream -> stream.lag().equals(Lag.NONE)));
             assertThat(count(second, digest)).isEqualTo(count(first, digest));
+        }
+        sources.drop(source, false).join();
+    }
+
+    @Test
+    void aMirrorLeavesTheRowsOfATableThatInherits(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String tables = "CREATE TABLE bills (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (bills);"
+                + "INSERT INTO old VALUES (1), (2)";
+        postgres.execute(tables + "; INSERT INTO bills VALUES (1), (2)");
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("books", url, "", "", List.of("*.*"), List.of(), "books", 64))
+                .join();
+        try (Connection first = postgres.connect();
+                Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            inMirror.execute(tables);
+            Process mirror = launch(PostgresMirror.class, cluster.servers(), "books.public.bills", "bills", mirrorUrl);
+            awaitEqual("SELECT count(*) FROM ONLY bills", first, second, mirror);
+            postgres.execute("DELETE FROM ONLY bills WHERE id = 1");
+            awaitEqual("SELECT count(*) FROM ONLY bills", first, second, mirror);
+
+            assertThat(count(second, "SELECT count(*) FROM old")).isEqualTo(2);
+        }
+        sources.drop(source, false).join();
+    }
+
+    @Test
+    void aMirrorWaitsForACopyThatOutlastsItsClientsTimeout(@TempDir Path folder) throws Exception {
+        postgres = new Postgres(folder);
+        String table = "CREATE TABLE items (id int PRIMARY KEY)";
+        postgres.execute(table);
+        postgres.execute("CREATE DATABASE mirror");
+        String mirrorUrl = postgres.url().replace("/postgres?", "/mirror?");
+        String url = "postgresql://postgres@127.0.0.1:" + postgres.port() + "/postgres";
+        Sources sources = braid.admin().sources();
+        SourceStatus source = sources.add(new SourceSpec("slow", url, "", "", List.of("*.*"), List.of(), "slow", 64))
+                .join();
+        try (Connection first = postgres.connect();
+                Statement writer = first.createStatement();
+                Connection second = DriverManager.getConnection(mirrorUrl);
+                Statement inMirror = second.createStatement()) {
+            postgres.execute(table.replace("items", "late"));
+            writer.execute("BEGIN; INSERT INTO late VALUES (1)"); // The table's copy waits for this.
+            await(() -> sources.show("slow").join().progress().tables().size() == 2);
+            inMirror.execute(table.replace("items", "late"));
+            Process mirror = launch(PostgresMirror.class, cluster.servers(), "slow.public.late", "late", mirrorUrl);
+
+            assertThat(mirror.waitFor(20, TimeUnit.SECONDS)).isFalse();
+            writer.execute("COMMIT");
+            awaitEqual("SELECT count(*) FROM late", first, second, mirror);
         }
         sources.drop(source, false).join();
     }

@@ -6,6 +6,7 @@ import braid.catalog.DroppedTables;
 import braid.catalog.GivenSettings;
 import braid.catalog.Keeping;
 import braid.catalog.Kind;
+import braid.catalog.OwedRows;
 import braid.catalog.ProgressTable;
 import braid.catalog.RetentionRules;
 import braid.metadata.Draft;
@@ -212,6 +213,7 @@ final class TableEditor {
                             DeletedRecords.KIND,
                             ProgressTable.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
+            catalog.all(OwedRows.KIND, table.id() + "/").forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
             draft.put(
                     DroppedTables.KIND,
                     "",

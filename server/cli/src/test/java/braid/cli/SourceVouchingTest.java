@@ -1,6 +1,7 @@
 package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.Change;
 import braid.client.Start;
@@ -8,10 +9,14 @@ import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.TableState;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** "Complete", "erased" and a progress record are true of a source's tables wherever a reader meets them. */
 final class SourceVouchingTest extends SourceFixture {
@@ -77,6 +82,90 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(rowsAfter(orders.get()).size()).isEqualTo(200_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatIsGivenUpHalfWayIsNoSnapshot(boolean isDropped) throws Exception {
+        sql("create table stock (id int primary key)");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        sql("create table users (id int primary key); insert into users values (1)");
+        try (Connection connection = postgres.connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("begin; insert into users values (2)"); // The table's copy waits for this.
+            shell.run("source", "resume", "shop").succeeded();
+            await("the copy", () -> status().progress().count(TableState.COPYING) == 1);
+            if (isDropped) {
+                shell.run("source", "drop", "shop", "--force").succeeded();
+            } else {
+                add("--replace", "--exclude", "public.users").succeeded();
+                await("the exclusion", () -> status().progress().tables().size() == 1);
+            }
+        }
+
+        assertThatThrownBy(() -> read(USERS, Start.snapshot())).hasMessageContaining("would be incomplete: its source");
+        if (isDropped) {
+            add().succeeded();
+            awaitEqual("users");
+        } else {
+            shell.run("table", "set", USERS, "--keep", "latest", "--complete").succeeded();
+            assertThat(read(USERS, Start.snapshot())).isEmpty();
+        }
+    }
+
+    @Test
+    void aSnapshotWaitsForTheCopyAfterAMigration() throws Exception {
+        sql("create table users (id int primary key); insert into users select generate_series(1, 50000)");
+        add().succeeded();
+        catchUp("shop");
+
+        sql("alter table users alter id type bigint");
+        await("the copy", () -> status().progress().count(TableState.COPYING) == 1);
+
+        assertThat(rowsAfter(read(USERS, Start.snapshot())).keySet().stream()
+                        .filter(key -> key.endsWith("\"}"))
+                        .count())
+                .isEqualTo(50_000);
+        assertThat(read(USERS, Start.snapshot()).size()).isEqualTo(50_000);
+    }
+
+    @Test
+    void aTableWithoutSnapshotsHoldsUpOnlyItsOwnDeletes() throws Exception {
+        sql(
+                "create table users (id int primary key); insert into users values (1); create table stock (id int primary key)");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("table", "set", USERS, "--keep", "changes", "--force").succeeded();
+
+        sql("truncate users");
+        await("the problem", () -> !status().progress().troubled().isEmpty());
+        sql("insert into stock values (1)");
+
+        await("the other row", () -> changes("shop.public.stock").size() == 1);
+        assertThat(status().progress().state()).isEqualTo(SourceState.RUNNING);
+        shell.run("table", "set", USERS, "--keep", "latest", "--complete").succeeded();
+        awaitEqual("users");
+    }
+
+    @Test
+    void largeErasedRowsWithATimeInTheirKeyAreReadAgainOnce() throws Exception {
+        sql("""
+                create table users (id int, born timestamptz, photo text, primary key (id, born));
+                insert into users select generate_series(1, 12), '2027-01-05', repeat('x', 1000000)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        for (Change row : changes(USERS)) {
+            braid.await(braid.admin().erase(USERS, row.key()));
+        }
+        shell.run("source", "resume", "shop").succeeded();
+
+        assertThat(read(USERS, Start.snapshot()).size()).isEqualTo(12);
+        assertThat(changes(USERS).size()).isEqualTo(24);
+    }
+
     @Test
     void aNewPartitionBesideASuspendedOneHoldsNoSnapshotUp() throws Exception {
         sql("""
@@ -115,6 +204,74 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(rowsAfter(read("shop.public.files", Start.snapshot()))).hasSize(1);
         awaitEqual("users");
         assertThat(changes(USERS)).noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"truncate users", "drop table users_1", "drop table users"})
+    void anErasedRowGetsItsDeleteThoughNoSweepFindsIt(String removal) throws Exception {
+        sql("""
+                create table users (id int primary key) partition by range (id); create table other (id int primary key);
+                create table users_1 partition of users for values from (0) to (10); insert into users values (1), (2)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        shell.run("erase", USERS, "{\"id\":1}", "--force").succeeded();
+        sql(removal);
+        shell.run("source", "resume", "shop").succeeded();
+
+        assertThat(read(USERS, Start.snapshot())).isEmpty();
+        assertThat(changes(USERS).stream().skip(2).filter(Change::isDelete).map(Change::keyText))
+                .containsExactlyInAnyOrder("{\"id\":1}", "{\"id\":2}");
+    }
+
+    @Test
+    void ofTwoSourcesNeitherDeletesAnErasedRowThatTheOtherStillHas() throws Exception {
+        for (int part = 0; part < 2; part++) {
+            postgres.execute("create database part" + part + " owner app");
+            in(part, "create table users (id int primary key); insert into users values (" + part + ")");
+            addPart(part);
+            catchUp("p" + part);
+        }
+        shell.run("source", "pause", "p1").succeeded();
+        shell.run("erase", USERS, "{\"id\":1}", "--force").succeeded();
+        for (int marker = 0; marker < 4; marker++) {
+            catchUp("p0");
+        }
+        shell.run("source", "resume", "p1").succeeded();
+
+        assertThat(read(USERS, Start.snapshot())).hasSize(2);
+        assertThat(changes(USERS).stream().skip(2)).isNotEmpty().noneMatch(Change::isDelete);
+    }
+
+    @Test
+    void aSnapshotAfterARepairWaitsForASuspendedPartitionUntilThatIsMended() throws Exception {
+        sql("""
+                create table users (id int primary key) partition by range (id);
+                create table users_1 partition of users for values from (0) to (10);
+                create table users_2 partition of users for values from (10) to (20); insert into users values (1), (11)""");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
+        sql("delete from users where id = 11; insert into users values (12)");
+        sql("alter table users_2 enable row level security, force row level security");
+        await(
+                "an idle slot",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
+        postgres.query("select pg_drop_replication_slot('braid_shop')");
+        shell.run("source", "resume", "shop");
+        awaitState(SourceState.NEEDS_REPAIR);
+        shell.run("source", "repair", "shop").succeeded();
+        await("the other partition", () -> status().progress().count(TableState.LIVE) == 1);
+
+        CompletableFuture<List<Change>> users = CompletableFuture.supplyAsync(() -> read(USERS, Start.snapshot()));
+        catchUp("shop");
+        catchUp("shop");
+        assertThat(users).isNotDone();
+        sql("alter table users_2 disable row level security");
+        assertThat(rowsAfter(users.get())).containsOnlyKeys("{\"id\":1}", "{\"id\":12}");
     }
 
     @Test

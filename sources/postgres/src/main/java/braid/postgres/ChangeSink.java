@@ -34,13 +34,16 @@ public interface ChangeSink {
      */
     boolean isReadyToSweep(Table table, Position olderThan);
 
-    /** Returns whether it is still deleting the rows of a sweep. A checkpoint would have to wait for that. */
+    /** Returns whether it is still deleting the rows of a sweep. Its checkpoints keep what is left of that. */
     default boolean isSweeping() {
         return false;
     }
 
     /** Has it go on with that for a moment. */
     default void sweepSome() throws InterruptedException {}
+
+    /** Says that the source's patterns now leave out a table and all other partitions of its root, also if their copy has not ended. */
+    default void onExcluded(Table table) {}
 
     /** Gives it the first place of the session's own marker, which is above all that any capture has handed over. */
     default void onMarker(Position place) {}

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,15 +50,26 @@ final class Output {
     }
 
     /** Sets the next places aside for the definitions of some tables. Must be called at a marker. */
-    Checkpoint.Owed owe(List<Table> tables) {
+    Checkpoint.Owed owe(List<Table> tables, Set<Long> unheard) {
         PgOutput.Begin marker = requireNonNull(transaction);
-        return new Checkpoint.Owed(List.copyOf(tables), marker.commitLsn(), marker.commitMicros(), marker.xid(), index);
+        return new Checkpoint.Owed(
+                List.copyOf(tables),
+                marker.commitLsn(),
+                marker.commitMicros(),
+                marker.xid(),
+                index,
+                Set.copyOf(unheard));
     }
 
     /** Makes the next places those that this session or an earlier one has set aside. */
     void goOnAt(Checkpoint.Owed owed) {
         begin(new PgOutput.Begin(owed.commitLsn(), owed.commitMicros(), owed.xid()));
         index = owed.index();
+    }
+
+    /** Leaves the places below an index unused. */
+    void skipTo(long higher) {
+        index = higher;
     }
 
     /** Makes the next places those of a record's rows. */
@@ -101,6 +113,10 @@ final class Output {
             numbering = new Numbering(true, numbering.heardFrom());
         }
         return now;
+    }
+
+    void onExcluded(Table table) {
+        sink.onExcluded(table);
     }
 
     boolean isReadyToSweep(Table table, Position olderThan) {
