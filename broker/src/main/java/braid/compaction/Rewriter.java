@@ -1,6 +1,5 @@
 package braid.compaction;
 
-import braid.model.SearchTime;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -26,6 +25,7 @@ import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.SearchTime;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.raft.Members;
@@ -180,7 +180,8 @@ final class Rewriter {
         long trimmedBy = claim.name.claim() - Stamps.ofMillis(keptMillis);
         boolean isPinned = values.isPinned(context.catalog());
         long lead = Stamps.ofMillis(Math.min(
-                SearchTime.MOST_LEAD_MILLIS, inputs.stream().mapToLong(ValueFile::timeLead).reduce(0, Math::max)));
+                SearchTime.MOST_LEAD_MILLIS,
+                inputs.stream().mapToLong(ValueFile::timeLead).reduce(0, Math::max)));
         Listing noted = listing.withExpired(expired.stream()
                         .filter(row -> isPinned)
                         .map(row -> new Position(row.stamp() + lead, row.partition(), row.sequence()))

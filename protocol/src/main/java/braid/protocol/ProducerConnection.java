@@ -14,7 +14,11 @@ import java.util.Arrays;
  * @param unused how many numbers right before the batch's belong to batches that the frontend has refused for good
  */
 public record ProducerConnection(
-        long id, Client client, Answered answered, @Since(9) long exclusiveName, @Since(9) int unused) {
+        long id,
+        Client client,
+        Answered answered,
+        @Since(9) long exclusiveName,
+        @Since(9) int unused) {
     /** The software that the client has named. */
     public enum Client {
         /** Keeps a batch whole, and goes on at another node while batches are unanswered. */

@@ -1,29 +1,29 @@
 package braid.shard.subscription;
 
-import braid.shard.ShardProtocol.Ahead;
-import braid.shard.ShardProtocol.NoteTimesAhead;
-import braid.wire.Bytes;
-import braid.shard.move.Inheritance;
-import braid.peer.NodeContext;
-import braid.model.Stamps;
-import braid.model.ShardRange;
-import braid.model.ShardMap;
-import braid.model.ErrorCode;
-import braid.link.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.ChangeFormat;
 import braid.model.Dates;
+import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Run;
 import braid.model.SearchTime;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.model.TableStamps;
+import braid.peer.NodeContext;
 import braid.shard.Registers;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.Ahead;
+import braid.shard.ShardProtocol.NoteTimesAhead;
+import braid.shard.move.Inheritance;
 import braid.wire.ByteReader;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import braid.wire.Since;
 import java.util.Comparator;
@@ -60,7 +60,8 @@ public record TimesAhead(List<Ahead> records) {
         public Bytes join(String key, List<Bytes> values) {
             return Records.encode(
                     TimesAhead.class,
-                    highestOf(values.stream().flatMap(value -> Records.decode(TimesAhead.class, value).records.stream())));
+                    highestOf(values.stream()
+                            .flatMap(value -> Records.decode(TimesAhead.class, value).records.stream())));
         }
     }
 
@@ -79,17 +80,23 @@ public record TimesAhead(List<Ahead> records) {
         Map<Long, Ahead> found = new TreeMap<>();
         CompletableFuture<Void> read = completedFuture(null);
         for (var part : trim.split(PartitionSet.ALL).entrySet()) {
-            read = read.thenCompose(earlier -> find(shard, part.getValue(), part.getKey(), context.catalog().dates(), context.loop(), found));
+            read = read.thenCompose(earlier -> find(
+                    shard, part.getValue(), part.getKey(), context.catalog().dates(), context.loop(), found));
         }
         return read.thenCompose(all -> {
             List<Ahead> records = List.copyOf(found.values());
             ShardMap map = context.catalog().shardMap();
             ShardRange own = map.range(shard.id());
             // A search no longer asks an ended shard once its history is gone.
-            return add(shard, records).thenCompose(added -> Futures.all(map.ranges().stream()
-                    .filter(next -> !records.isEmpty() && own != null && !own.isOpen() && next.isOpen() && next.overlaps(own.from(), own.to()))
-                    .map(next -> context.leaders().call(new NoteTimesAhead(next.shard(), records)))
-                    .toList()));
+            return add(shard, records)
+                    .thenCompose(added -> Futures.all(map.ranges().stream()
+                            .filter(next -> !records.isEmpty()
+                                    && own != null
+                                    && !own.isOpen()
+                                    && next.isOpen()
+                                    && next.overlaps(own.from(), own.to()))
+                            .map(next -> context.leaders().call(new NoteTimesAhead(next.shard(), records)))
+                            .toList()));
         });
     }
 
@@ -101,7 +108,9 @@ public record TimesAhead(List<Ahead> records) {
             return completedFuture(Stamps.NONE);
         }
         return shard.update(List.of(new Registers.Put(
-                        KEY, stored == null ? Registers.Put.ABSENT : stored.stamp(), Records.encode(TimesAhead.class, after))))
+                        KEY,
+                        stored == null ? Registers.Put.ABSENT : stored.stamp(),
+                        Records.encode(TimesAhead.class, after))))
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
                         ? add(shard, more)
                         : CompletableFuture.failedFuture(failure));

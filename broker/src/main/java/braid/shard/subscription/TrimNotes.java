@@ -1,6 +1,5 @@
 package braid.shard.subscription;
 
-import braid.shard.ShardProtocol.NoteTimesAhead;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.AdoptedVersion;
@@ -23,6 +22,7 @@ import braid.shard.ShardProtocol.FindUnchanged;
 import braid.shard.ShardProtocol.LastChange;
 import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
+import braid.shard.ShardProtocol.NoteTimesAhead;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.ShardProtocol.Stretch;
 import braid.shard.Shards;
@@ -66,7 +66,9 @@ public final class TrimNotes {
         this.context = context;
         DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
         shards.observe(new TimesAhead.Inherited());
-        shards.serve(NoteTimesAhead.class, (shard, note) -> TimesAhead.add(shard, note.records()).thenApply(Stamped::new));
+        shards.serve(
+                NoteTimesAhead.class,
+                (shard, note) -> TimesAhead.add(shard, note.records()).thenApply(Stamped::new));
         shards.serve(NoteEmptied.class, this::noteEmptied);
         shards.serve(FindUnchanged.class, this::findUnchanged);
     }
@@ -74,8 +76,7 @@ public final class TrimNotes {
     /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */
     public CompletableFuture<?> noteThrough(Shard shard, TableStamps through) {
         return forEachFeed(through, (feed, end) -> note(shard, feed, end, false))
-                .thenCompose(noted ->
-                        TimesAhead.note(shard, through, context))
+                .thenCompose(noted -> TimesAhead.note(shard, through, context))
                 .exceptionally(unreadable -> null);
     }
 

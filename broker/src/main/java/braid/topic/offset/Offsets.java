@@ -1,6 +1,5 @@
 package braid.topic.offset;
 
-import braid.compaction.CompactionProtocol.ValueLogFacts;
 import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -12,6 +11,7 @@ import braid.catalog.Keeping;
 import braid.catalog.OffsetBases;
 import braid.catalog.RangeMove;
 import braid.catalog.RecoveredRanges;
+import braid.compaction.CompactionProtocol.ValueLogFacts;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Dates;
@@ -514,7 +514,8 @@ public final class Offsets {
     }
 
     private boolean hasExpiredSince(ValueLogFacts facts, long millis) {
-        return facts.expiredThrough() != Stamps.NONE && context.catalog().dates().millisOf(facts.expiredThrough()) >= millis;
+        return facts.expiredThrough() != Stamps.NONE
+                && context.catalog().dates().millisOf(facts.expiredThrough()) >= millis;
     }
 
     private CompletableFuture<Point> pastForgotten(long sinceMillis) {

@@ -67,7 +67,8 @@ record ValueLog(Leaders leaders, Keeping keeping, int shard, long partition) {
     CompletableFuture<Boolean> beginsBeforeHistory(long trimmedThrough, StreamCounts counts) {
         return trimmedThrough == Stamps.NONE || !keeping.standsInFor(trimmedThrough)
                 ? CompletableFuture.completedFuture(false)
-                : start(trimmedThrough, true).thenCombine(counts.through(trimmedThrough), (start, ofHistory) -> ofHistory > start);
+                : start(trimmedThrough, true)
+                        .thenCombine(counts.through(trimmedThrough), (start, ofHistory) -> ofHistory > start);
     }
 
     /** Refuses unless the history is gone because it was due to be compacted. A size limit does not wait for {@code min.compaction.lag.ms}. */

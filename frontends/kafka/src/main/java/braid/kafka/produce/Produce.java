@@ -295,7 +295,9 @@ public final class Produce {
         Outbox.IntakeId intake = call.caller().outbox.intakeOf(table, partition);
         call.connection().departure.onWrite(intake.shardAmong(table.shards()));
         Client client = call.isFromJava() ? Client.JAVA : call.isFromLibrdkafka() ? Client.LIBRDKAFKA : Client.OTHER;
-        int unused = client == Client.OTHER && call.context().hasAllFields() ? call.connection().answers.unusedBefore(asked) : 0;
+        int unused = client == Client.OTHER && call.context().hasAllFields()
+                ? call.connection().answers.unusedBefore(asked)
+                : 0;
         return call.caller()
                 .outbox
                 .add(
@@ -314,7 +316,8 @@ public final class Produce {
                                         call.connection().id,
                                         client,
                                         call.connection().answers.before(asked),
-                                        ExclusiveProducers.nameOf(call, batch.producerId()), unused)))
+                                        ExclusiveProducers.nameOf(call, batch.producerId()),
+                                        unused)))
                 .whenComplete((offset, failure) -> {
                     if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
                         asked.refusal = refusal.code();

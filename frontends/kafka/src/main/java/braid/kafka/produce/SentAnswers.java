@@ -47,7 +47,8 @@ public final class SentAnswers {
     /** Some of a producer's sequence numbers, from one up to another. */
     private record Numbers(long producer, int epoch, int from, int to) {
         static Numbers of(Asked batch) {
-            return new Numbers(batch.producer, batch.epoch, batch.sequence, (batch.sequence + batch.count) & Integer.MAX_VALUE);
+            return new Numbers(
+                    batch.producer, batch.epoch, batch.sequence, (batch.sequence + batch.count) & Integer.MAX_VALUE);
         }
 
         boolean areRightBefore(Asked batch) {
@@ -68,7 +69,9 @@ public final class SentAnswers {
         turnedAway.merge(
                 batch.place,
                 own,
-                (earlier, later) -> earlier.areRightBefore(batch) ? new Numbers(own.producer, own.epoch, earlier.from, own.to) : own);
+                (earlier, later) -> earlier.areRightBefore(batch)
+                        ? new Numbers(own.producer, own.epoch, earlier.from, own.to)
+                        : own);
     }
 
     /** Returns how many numbers right before a batch's were turned away. kafkajs gives them to its next batch, and sarama does not. */

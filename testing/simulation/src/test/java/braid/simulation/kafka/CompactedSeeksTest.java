@@ -1,23 +1,23 @@
 package braid.simulation.kafka;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import java.time.Duration;
-import braid.simulation.SimCluster.Plan;
-import braid.simulation.RangeMoves;
-import braid.model.Table;
-import braid.config.NodeConfig.Moves;
-import braid.catalog.RangeMove;
-import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
+import braid.catalog.RangeMove;
+import braid.config.NodeConfig.Moves;
+import braid.model.Table;
 import braid.simulation.ExpectedToFail;
+import braid.simulation.RangeMoves;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Finding one's place among a topic's compacted records. */
 final class CompactedSeeksTest extends TopicStory {
@@ -104,14 +104,23 @@ final class CompactedSeeksTest extends TopicStory {
     @ParameterizedTest
     @ValueSource(ints = {0, PAST_HISTORY})
     void aSearchByTimeIsToldOfSuchARecordAfterAMove(int secondsBeforeTheMove) {
-        start(new Plan(3, 1, keeping(Duration.ofSeconds(HISTORY_SECONDS)), SMALL.withMoves(new Moves(false, 20_000_000))), 4, 1);
+        start(
+                new Plan(
+                        3,
+                        1,
+                        keeping(Duration.ofSeconds(HISTORY_SECONDS)),
+                        SMALL.withMoves(new Moves(false, 20_000_000))),
+                4,
+                1);
         connect();
         create();
         long due = nowMillis() + 600_000;
         writeAt(due, "a=1");
         pass(secondsBeforeTheMove);
-        RangeMoves.start(cluster, List.of(0), List.of(new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
-        await(() -> leaderOf(Catalog.SHARD).node().context().catalog().shardMap().range(0) == null);
+        RangeMoves.start(
+                cluster, List.of(0), List.of(new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2))));
+        await(() ->
+                leaderOf(Catalog.SHARD).node().context().catalog().shardMap().range(0) == null);
         writeAt(due + 1, "b=1");
 
         assertThat(seek(due + 1).offset()).isEqualTo(1);

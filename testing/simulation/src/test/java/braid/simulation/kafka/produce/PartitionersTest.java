@@ -164,7 +164,8 @@ final class PartitionersTest extends Story {
 
         assertThat(answers).containsExactly(NONE, INVALID_RECORD, NONE, INVALID_RECORD, INVALID_RECORD, NONE);
         var overtaking = producer.numbered(0, answers.size() + 1, HandProducer.record(1, good, "value"));
-        assertThat(world.await(producer.send(HandProducer.to(topic, partition, overtaking))).errorCode())
+        assertThat(world.await(producer.send(HandProducer.to(topic, partition, overtaking)))
+                        .errorCode())
                 .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
     }
 

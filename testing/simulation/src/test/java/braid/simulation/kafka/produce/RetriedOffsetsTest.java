@@ -1,8 +1,8 @@
 package braid.simulation.kafka.produce;
 
-import braid.protocol.KafkaProtocol.Produced;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.KafkaProtocol.Produced;
 import braid.simulation.HandProducer;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
