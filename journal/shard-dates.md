@@ -72,7 +72,9 @@ It replaced the shifts in four messages, the three places where pages and dates 
 **What is left, by reasoning:** the catalog's log has stamps but no shifts. If every node that knew of a shift restarts before a shard or the catalog has recorded it, the catalog's stamps keep a lead that nobody knows.
 A leader that is raised to one treats it like clocks that have gone back: it makes a shift at 10 s or more, and otherwise its times stand still until the clocks catch up.
 
-## A slow leader stays a limit
+## A slow leader stayed a limit
+
+It has [since been fixed](bugs/slow-leader-misdated-changes.md). This was the reasoning before.
 
 With one leader five minutes behind, a change gets the time of its shard's last stamp, and a start at the true time passes over it. `ShardDatesTest` shows that, and is expected to fail.
 Leaders could follow the median of their neighbours. That was not built: two fast clocks would then misdate a right leader's changes, and two slow ones would still do what one does now.

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ClockJudge {
     /** A clock may be this far beyond what is confirmed, since a reading is late by the time of its trip. */
-    private static final long LEEWAY_MICROS = 1_000_000;
+    public static final long LEEWAY_MICROS = 1_000_000;
 
     private static final long ALIVE_MICROS = 2_000_000;
     private static final long ASK_AGAIN_MICROS = 500_000;
@@ -54,6 +54,7 @@ public final class ClockJudge {
 
     private long confirmed;
     private boolean wasBelieved;
+    private boolean hasReadALaterClock;
     private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2);
 
     public ClockJudge(Loop loop, Catalog catalog, Peers peers, int self) {
@@ -126,6 +127,18 @@ public final class ClockJudge {
         return millis - loop.nowMicros() / 1000 <= comparison.latest / 1000;
     }
 
+    /** Returns whether no neighbour answered the last comparison. */
+    public boolean wasComparedAlone() {
+        return comparison.latest == Long.MAX_VALUE;
+    }
+
+    /** Returns, once, whether a clock that was read at this node's start was ahead of its own. */
+    public boolean takeNewsOfALaterClock() {
+        boolean news = hasReadALaterClock;
+        hasReadALaterClock = false;
+        return news;
+    }
+
     private static long median(List<Long> readings) {
         return readings.stream().sorted().toList().get(readings.size() / 2);
     }
@@ -195,6 +208,7 @@ public final class ClockJudge {
 
     private void onReading(int node, long reading) {
         readings.put(node, reading);
+        hasReadALaterClock |= !wasBelieved && reading > ownReading() + LEEWAY_MICROS;
         long agreed = !wasBelieved
                 ? reading
                 : heardAtMicros.keySet().stream()
@@ -208,7 +222,8 @@ public final class ClockJudge {
         return loop.nowMicros() - heardAtMicros.getOrDefault(node, 0L) < ALIVE_MICROS;
     }
 
-    private long believedReading() {
+    /** Returns this clock as far as it is believed, less the monotonic one. */
+    public long believedReading() {
         return ownReading() - (isUnset() ? 0 : doubtedMicros());
     }
 

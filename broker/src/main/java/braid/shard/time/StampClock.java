@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that this node's leaders put into stamps: that of its ticks, as far as the {@link braid.peer.ClockJudge} believes it.
- * If stamps are far ahead of it, it has a {@link ClockSurvey} find out whether all clocks have gone back.
+ * The time that this node's leaders put into stamps: that of its ticks, as far as the {@link braid.peer.ClockJudge} believes it,
+ * and with any {@link ClockLag}. If stamps are far ahead of it, it has a {@link ClockSurvey} find out whether all clocks have gone back.
  */
 public final class StampClock {
     private static final long ASK_AGAIN_MICROS = 1_000_000;
@@ -25,6 +25,7 @@ public final class StampClock {
     private record Verdict(long leadMillis, long aheadMillis, long atMicros) {}
 
     private final NodeContext context;
+    private final ClockLag lag;
 
     /** The node that last bore out stamps that were ahead of this clock, or none. */
     private List<Integer> witness = List.of();
@@ -34,11 +35,12 @@ public final class StampClock {
 
     public StampClock(NodeContext context) {
         this.context = context;
+        this.lag = new ClockLag(context);
     }
 
     /** Returns microseconds since 1970. */
     public long micros() {
-        return context.beat().micros() - context.clock().doubtedMicros();
+        return context.beat().micros() - context.clock().doubtedMicros() + lag.micros();
     }
 
     /**
@@ -49,7 +51,7 @@ public final class StampClock {
         if (!context.clock().isUncompared()
                 || (leader.members().hasMajority(node -> node == context.self())
                         && context.clock().believeIfAlone())) {
-            return null;
+            return lag.isUnknown() ? beingChecked() : null;
         }
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
@@ -82,12 +84,14 @@ public final class StampClock {
                             heard ? new Verdict(lead, ahead, context.loop().nowMicros()) : verdict,
                     context.loop()::fail);
         }
-        return isBorneOut
-                ? null
-                : new BraidException(
-                        ErrorCode.UNAVAILABLE,
-                        "The clock of node " + context.self() + " has gone back, and is being checked.",
-                        10);
+        return isBorneOut ? null : beingChecked();
+    }
+
+    private BraidException beingChecked() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "The clock of node " + context.self() + " has gone back, and is being checked.",
+                10);
     }
 
     /** Keeps the dates of the shards that this node leads up to date while they are idle, and has the catalog spread them. */
@@ -96,6 +100,9 @@ public final class StampClock {
         List<Shard> led = shards.stream()
                 .filter(shard -> shard.id() != Catalog.SHARD && shard.replica().isLeader())
                 .toList();
+        if (!led.isEmpty()) {
+            lag.look();
+        }
         for (Shard shard : led) {
             objectionTo(shard.replica().lastStamp(), shard);
             if (shard.lacksAShift()) {

@@ -21,7 +21,8 @@ class RoundsTest extends Story {
         String key = keyOfStream(1);
         SimReader reader = reader(1).open();
         network.setLatency(HOP_MICROS, HOP_MICROS);
-        save(key);
+        pass(1);
+        save(key); // The merger asks the other shards to close, and from then on they do so unasked.
         pass(2);
 
         for (int i = 0; i < 5; i++) {
@@ -36,6 +37,17 @@ class RoundsTest extends Story {
 
     @Test
     void aFullLeaderSkipsRoundsAndTheOthersKeepTheirTick() {
+        long usual = new RoundsTest().roundsOfEachStreamIfOneLeaderPays(0.5).get(0);
+
+        List<Long> rounds = roundsOfEachStreamIfOneLeaderPays(4);
+
+        assertThat(usual).isGreaterThan(300);
+        assertThat(rounds.get(0)).isBetween(100L, 250L);
+        assertThat(rounds.subList(1, 6)).allSatisfy(count -> assertThat(count).isGreaterThan(usual * 98 / 100));
+    }
+
+    /** Counts them for a second, and sorts them. The other nodes pay half the prices. */
+    private List<Long> roundsOfEachStreamIfOneLeaderPays(double timesThePrices) {
         start(18, 18, 1_800, 6);
         SimNode slow = leaderOf(9);
         List<String> keys = IntStream.range(0, 6).mapToObj(this::keyOfStream).toList();
@@ -49,7 +61,7 @@ class RoundsTest extends Story {
                 wire.accept(envelope, 0);
             }
         });
-        cluster.nodes.forEach(node -> node.host.charge(WorkPrices.USUAL, node.equals(slow) ? 4 : 0.5));
+        cluster.nodes.forEach(node -> node.host.charge(WorkPrices.USUAL, node.equals(slow) ? timesThePrices : 0.5));
         write(keys, 5);
 
         long before = readers.get(0).lastCursor().position().stamp();
@@ -64,10 +76,9 @@ class RoundsTest extends Story {
                         .count())
                 .sorted()
                 .toList();
-        assertThat(rounds.get(0)).isBetween(100L, 250L);
-        assertThat(rounds.subList(1, 6)).allSatisfy(count -> assertThat(count).isGreaterThan(350));
         assertThat(slow.host.cpuTime().loopMicros() - used).isLessThan(900_000);
         readers.forEach(this::awaitCaughtUp);
+        return rounds;
     }
 
     private void write(List<String> keys, int seconds) {

@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node deletes, counts and answers does not rest on its own wall clock. */
 class OneWrongClockTest extends Story {
+    /** A leader whose clock is further behind takes its neighbours' time. */
+    private static final Duration UNCORRECTED_LAG = Duration.ofMillis(950);
+
     @Test
     void aLeaderWhoseClockIsAheadEndsNoFilesEarly() {
         start(3, 2, 20, 1);
@@ -100,8 +103,8 @@ class OneWrongClockTest extends Story {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStartAtAPastTimeGivesAllThatASlowLeaderSavesLater(boolean askingThatLeader) {
-        SimNode slow = startWithASlowLeader();
-        String cursor = pageFrom(now().minusSeconds(1), askingThatLeader ? slow : followerOf(0))
+        SimNode slow = startWithASlowLeader(UNCORRECTED_LAG, 15);
+        String cursor = pageFrom(now().minusMillis(100), askingThatLeader ? slow : followerOf(0))
                 .get("cursor")
                 .asText();
         save(keyIn(0));
@@ -111,9 +114,9 @@ class OneWrongClockTest extends Story {
 
     @Test
     void aNewGroupAndASeekAtAPastTimeGiveAllThatASlowLeaderSavesLater() {
-        startWithASlowLeader();
+        startWithASlowLeader(UNCORRECTED_LAG, 15);
         Groups groups = cluster.operator.groups();
-        Start past = Start.at(now().minusSeconds(1));
+        Start past = Start.at(now().minusMillis(100));
         Cursor made = world.await(groups.checkpoints("new", "changes", past)).get(0);
         world.await(groups.checkpoints("moved", "changes", Start.earliest()));
         Cursor moved = world.await(groups.seek("moved", SeekOptions.to(past)))
@@ -128,7 +131,7 @@ class OneWrongClockTest extends Story {
 
     @Test
     void aSlowNodeThatIsCutOffDoesNotTakeThePastForTheFuture() {
-        SimNode slow = startWithASlowLeader();
+        SimNode slow = startWithASlowLeader(Duration.ofMinutes(5), 15);
         Locate past = new Locate(
                 changes.id(), List.of(), Edge.TIME, false, now().minusSeconds(1).toEpochMilli());
         cutFromPeers(slow);
@@ -167,7 +170,7 @@ class OneWrongClockTest extends Story {
 
     @Test
     void noChangeComesAtATimeThatAPageHasCalledComplete() {
-        SimNode slow = startWithASlowLeader(); // Its stamps all have one millisecond.
+        SimNode slow = startWithASlowLeader(UNCORRECTED_LAG, 0); // Its stamps all have one millisecond.
         save(keyIn(0));
         JsonNode first = pageFrom("earliest&until_now=true", slow);
         save(keyIn(0));
@@ -178,11 +181,11 @@ class OneWrongClockTest extends Story {
                 .isEqualTo(Instant.parse(first.get("complete_through").asText()).plusMillis(1));
     }
 
-    private SimNode startWithASlowLeader() {
+    private SimNode startWithASlowLeader(Duration lag, int secondsSince) {
         start(3, 1, 20, 1);
         save(keyIn(0));
-        leaderOf(0).setClockOffset(Duration.ofMinutes(-5));
-        pass(15);
+        leaderOf(0).setClockOffset(lag.negated());
+        pass(secondsSince);
         return leaderOf(0);
     }
 

@@ -14,9 +14,9 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.shard.ShardProtocol.Close;
-import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimNode;
 import braid.simulation.Story;
 import java.time.Duration;
@@ -194,7 +194,7 @@ final class ShardDatesTest extends Story {
         network.intercept(null);
     }
 
-    @ExpectedToFail
+    @Test
     void aStartByTimeGivesWhatALeaderWithASlowClockHasSavedSince() {
         start(3, 1, 20, 1);
         put(0);
@@ -205,9 +205,64 @@ final class ShardDatesTest extends Story {
         Instant dated = put(0);
 
         assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(dated)))).contains(dated);
+        assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(start)))).containsExactly(dated);
+    }
+
+    @ExpectedToFail
+    void aStartByTimeGivesWhatWasSavedSinceThoughMostClocksAreSlow() {
+        start(3, 1, 20, 1);
+        put(0);
+        setClocks(List.of(leaderOf(0), followerOf(0)), Duration.ofMinutes(-5));
+        pass(15);
+        Instant start = now();
+        pass(1);
+        Instant dated = put(0);
+        setClocks(cluster.nodes, Duration.ZERO);
+        pass(3);
+
         assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(start))))
                 .as(ExpectedToFail.SYMPTOM)
                 .containsExactly(dated);
+    }
+
+    @Test
+    void aChangeIsRightlyDatedRightAfterItsLeadersClockHasGoneBack() {
+        start(3, 1, 20, 1);
+        pass(20);
+        setClocks(List.of(leaderOf(0)), Duration.ofSeconds(-8));
+
+        assertThat(put(0)).isBetween(now().minusSeconds(1), now().plusSeconds(1));
+    }
+
+    @Test
+    void aLeaderThatHasStartedWithASlowClockDatesRightly() {
+        start(3, 1, 20, 1);
+        SimNode slow = leaderOf(0);
+        slow.host.kill();
+        setClocks(List.of(slow), Duration.ofMinutes(-5));
+        slow.restart();
+        await(() -> cluster.leaderOf(0).filter(slow::equals).isPresent());
+        pass(5);
+
+        assertThat(put(0)).isBetween(now().minusSeconds(1), now().plusSeconds(1));
+    }
+
+    @Test
+    void aLeaderThatHasBorrowedItsTimeFollowsTheOtherClocksBackWithOneShift() {
+        start(3, 3, 20, 1);
+        setClocks(cluster.nodes, Duration.ofDays(1));
+        pass(3);
+        setClocks(List.of(leaderOf(0)), Duration.ZERO);
+        pass(3);
+        put(0);
+        setClocks(cluster.nodes, Duration.ZERO);
+        pass(2);
+
+        for (int i = 0; i < 9; i++) {
+            assertThat(put(i % 3)).isBetween(now().minusSeconds(1), now().plusSeconds(1));
+            pass(1);
+        }
+        assertThat(leadOf(0)).isLessThan(Duration.ofDays(1).plusSeconds(5).toMillis());
     }
 
     /** Cut off from each other, the sets take leads that differ by 5 s. A read then raises the stamps of the one with the smaller. */
