@@ -27,8 +27,8 @@ final class BalancePolicy {
     /** A shard that takes less than this, about 1,700 small writes a second, troubles no node. */
     static final long QUIET_WEIGHT = 512 << 10;
 
-    /** By then a new shard has been measured for a whole period. */
-    private static final long WARM_UP_MICROS = 4_000_000;
+    /** By then a new shard has been measured for a whole period. It is just short of two readings, which are not evenly apart. */
+    private static final long WARM_UP_MICROS = 3_900_000;
 
     static final long LASTING_MICROS = 5_500_000;
 

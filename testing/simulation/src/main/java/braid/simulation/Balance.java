@@ -48,24 +48,24 @@ final class Balance {
                         since[0] = cluster.world.nowMicros();
                     }
                     return cluster.world.nowMicros() - since[0] >= REST_MICROS
-                            && catalog.filter(Balance::isInForm).isPresent();
+                            && catalog.filter(each -> isInForm(each, cluster)).isPresent();
                 },
                 cluster::toString);
     }
 
-    private static boolean isInForm(Catalog catalog) {
+    /** A node that died before it got a replica is watched by nobody, so it never counts as lost. */
+    private static boolean isInForm(Catalog catalog, SimCluster cluster) {
         List<Set<Integer>> sets = catalog.shardMap().now().shards().stream()
                 .map(shard -> Set.copyOf(catalog.replicasOf(shard)))
                 .toList();
         int ended = catalog.shardMap().ranges().size() - sets.size();
-        long serving = catalog.members().stream().filter(Member::takesReplicas).count();
-        return (Set.copyOf(sets).size() == sets.size() || ended >= ENDED_SHARDS_A_NODE * serving)
-                && sets.stream()
-                        .flatMap(Set::stream)
-                        .collect(Collectors.toSet())
-                        .equals(catalog.members().stream()
-                                .filter(Member::takesReplicas)
-                                .map(Member::node)
-                                .collect(Collectors.toSet()));
+        List<Integer> serving = catalog.members().stream().filter(Member::takesReplicas).map(Member::node).toList();
+        Set<Integer> used = sets.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        return (Set.copyOf(sets).size() == sets.size() || ended >= ENDED_SHARDS_A_NODE * serving.size())
+                && serving.containsAll(used)
+                && cluster.members().stream()
+                        .map(SimNode::id)
+                        .filter(serving::contains)
+                        .allMatch(used::contains);
     }
 }

@@ -1,5 +1,6 @@
 package braid.simulation.move;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** A cluster whose shards follow its nodes and its load. */
 class BalancingTest extends Story {
     private static final String FIRST_MOVE = "a new cluster needs only one shard for each replica set";
+    private static final double GOLDEN_RATIO = 1.618034;
 
     @Test
     void aNewClusterHasOneShardForEachReplicaSetAndTheUsualStreams() {
@@ -88,13 +90,15 @@ class BalancingTest extends Story {
                 .filteredOn(reason -> !reason.equals(FIRST_MOVE))
                 .containsExactly("a shard had 3.0 times its share of the writes");
 
+        // A node's rate is of only 200 writes, so the keys are spread evenly and not at random.
+        List<String> bySlot = keys.stream().sorted(Comparator.comparingLong(this::slotOf)).toList();
         for (int i = 0; i < 400; i++) {
-            writer.write(orders, cluster.pick(keys), value);
+            writer.write(orders, bySlot.get((int) (i * GOLDEN_RATIO % 1 * keys.size())), value);
             world.runFor(10_000);
         }
         assertThat(status().nodes())
                 .allSatisfy(
-                        node -> assertThat(node.load().writtenBytesPerSecond()).isBetween(150_000L, 400_000L));
+                        node -> assertThat(node.load().writtenBytesPerSecond()).isBetween(150_000L, 370_000L));
     }
 
     @Test

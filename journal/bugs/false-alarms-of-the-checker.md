@@ -1,6 +1,6 @@
-# The simulation's checker gave four false alarms
+# The simulation's checker gave false alarms
 
-**Found by** fresh seeds on 0.7.0, and one later. Braid was right in each.
+**Found by** fresh seeds on 0.7.0, and two later. Braid was right in each.
 
 | Seed | The checker's mistake | What it does now |
 | --- | --- | --- |
@@ -8,5 +8,6 @@
 | 710001367 | For a Kafka write that nobody had read, it guessed the present shard, a successor that rightly went on until its predecessor was recovered. | It takes the shard from the salvaged position. |
 | 720001206 with `--moves` | It wanted an error from a reader that had finished before any shard with a loss was recovered, since shards without one had been. | Only shards that may have lost a known write count. |
 | 2 with `--moves` and erasures | `StandingGroup` took an empty first batch for a readable cursor. | It reads on to a change, a hand-off or the end. So the coordinator must tell of more expiries than before. |
+| 1100312 with `--moves --charged` | It wanted a shard on a new node that was destroyed before it got one. The balancer leaves such a node out on purpose. | Every serving node that still exists must have a shard, and no other node than a serving one may. |
 
 **Test.** The first three seeds fail on 0.7.0, and pass there with only the checker replaced.
