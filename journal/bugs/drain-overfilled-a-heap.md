@@ -10,6 +10,6 @@ already give. The status names the heap that is too small.
 
 **Cost.** Such a drain waits, and a lost copy is not rebuilt, until a heap grows or a node is added.
 
-**With moves** the nodes of new shards were at first still chosen without regard to their heaps. Now no planned move gives a node other nodes' slots beyond that room. Ended shards count until they are gone. An operator's own move is not checked.
+**With moves** the nodes of new shards were at first still chosen without regard to their heaps. Now no planned move gives a node other nodes' slots beyond that room. Ended shards count until they are gone. An operator's own move is not checked. The mean at first counted replicas that were still being copied, which let a node take one too many.
 
 **Test.** `TableRoomTest.aNodeIsGivenNoMoreReplicasThanItsHeapHoldsThePartitionsOf` and `SmallHeapMovesTest`.

@@ -1,5 +1,6 @@
 package braid.placement;
 
+import braid.replication.ReplicaStatus;
 import static braid.shard.write.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
 import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
 import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
@@ -59,8 +60,7 @@ public final class TableRoom {
     /** Returns, for the nodes that have told their heaps, of how many replicas those hold the written partitions. Tables lie evenly over the shards. */
     static Map<Integer, Long> mostReplicas(CatalogCopy catalog, Collection<Report> reports) {
         long written = reports.stream().mapToLong(Report::writtenPartitions).sum();
-        long replicas = reports.stream()
-                .flatMap(report -> report.replicas().stream())
+        long replicas = filledReplicasIn(reports)
                 .filter(replica -> replica.shard() != Catalog.SHARD)
                 .count();
         return catalog.members().stream()
@@ -72,13 +72,12 @@ public final class TableRoom {
 
     /**
      * Returns whether the nodes that gain slots by a move have room for their written partitions. Ended shards count
-     * until they are gone.
+     * until they are gone. The reports may be from before the last moves, so they say only how many partitions a slot has.
      */
     static boolean haveHeapsFor(List<Successor> successors, CatalogCopy catalog, Collection<Report> reports) {
         ShardMap map = catalog.shardMap();
         long written = reports.stream().mapToLong(Report::writtenPartitions).sum();
-        double slots = reports.stream()
-                .flatMap(report -> report.replicas().stream())
+        double slots = filledReplicasIn(reports)
                 .flatMap(replica -> Stream.ofNullable(map.range(replica.shard())))
                 .mapToDouble(range -> range.to() - range.from())
                 .sum();
@@ -93,14 +92,29 @@ public final class TableRoom {
                         .filter(report -> gainsSlots(report.node(), successors, catalog))
                         .allMatch(report -> holds(
                                 catalog.member(report.node()),
-                                report.writtenPartitions() + slotsOf(report.node(), coming) * written / slots,
+                                (slotsHeldBy(report.node(), catalog) + slotsOf(report.node(), coming)) * written / slots,
                                 catalog));
+    }
+
+    /** One that is still being copied would make the others seem smaller. */
+    private static Stream<ReplicaStatus> filledReplicasIn(Collection<Report> reports) {
+        return reports.stream()
+                .flatMap(report -> report.replicas().stream()
+                        .filter(replica -> replica.lastIndex() > 0
+                                && (replica.trusted() || replica.members().isVoter(report.node()))));
     }
 
     private static boolean holds(@Nullable Member member, double partitions, Catalog catalog) {
         return member == null
                 || member.card().heapBytes() == 0
                 || partitions <= PartitionHeap.roomForCopiesIn(member.card(), catalog);
+    }
+
+    private static double slotsHeldBy(int node, CatalogCopy catalog) {
+        return catalog.shardMap().ranges().stream()
+                .filter(range -> catalog.replicasOf(range.shard()).contains(node))
+                .mapToDouble(range -> range.to() - range.from())
+                .sum();
     }
 
     private static boolean gainsSlots(int node, List<Successor> successors, CatalogCopy catalog) {
