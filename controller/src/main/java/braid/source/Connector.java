@@ -13,6 +13,9 @@ public interface Connector {
     /** Fails with a {@code BraidException} that says what has to change before this can be added as a source. */
     CompletableFuture<Void> checkNew(SourceSpec spec);
 
+    /** The same for a source that has its slot already. */
+    CompletableFuture<Void> checkSettings(SourceSpec spec);
+
     /** Fails unless this node can log in to the database. */
     CompletableFuture<Void> reach(SourceSpec spec);
 
@@ -36,6 +39,9 @@ public interface Connector {
 
         /** Returns the rows that the source owes, as far as this node has heard. */
         List<OwedRows> owed();
+
+        /** Tells whether a debt stands, and no other source may yet find that row. */
+        CompletableFuture<Boolean> owesAlone(OwedRows row);
     }
 
     /**
@@ -43,9 +49,33 @@ public interface Connector {
      *
      * @param progress the ids of those that get its progress records
      * @param unfilled the ids of those whose first copy is about to begin
+     * @param delivered an erased row among these is owed by no other source either
+     * @param missing the erased rows that its database lacks. The last source goes on owing such a row, until it has deleted it.
+     * @param excluded the ids of those that it follows no longer
      */
     @Since(9)
-    record TableNotes(List<Integer> progress, List<Integer> unfilled, List<OwedRows> delivered) {}
+    record TableNotes(
+            List<Integer> progress,
+            List<Integer> unfilled,
+            List<OwedRows> delivered,
+            List<OwedRows> missing,
+            List<Integer> excluded) {
+        public static TableNotes ofProgress(int table) {
+            return new TableNotes(List.of(table), List.of(), List.of(), List.of(), List.of());
+        }
+
+        public static TableNotes ofUnfilled(int table) {
+            return new TableNotes(List.of(), List.of(table), List.of(), List.of(), List.of());
+        }
+
+        public static TableNotes ofPaid(List<OwedRows> delivered, List<OwedRows> missing) {
+            return new TableNotes(List.of(), List.of(), delivered, missing, List.of());
+        }
+
+        public static TableNotes ofExcluded(int table) {
+            return new TableNotes(List.of(), List.of(), List.of(), List.of(), List.of(table));
+        }
+    }
 
     /** One node's work on one revision of a source. */
     interface Run {
