@@ -1,6 +1,5 @@
 package braid.placement;
 
-import braid.replication.ReplicaStatus;
 import static braid.shard.write.PartitionHeap.BYTES_FOR_A_CATALOG_BYTE;
 import static braid.shard.write.PartitionHeap.PARTITION_BYTES;
 import static braid.shard.write.PartitionHeap.PART_OF_HEAP;
@@ -14,6 +13,7 @@ import braid.metadata.ControlProtocol.Report;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.ShardMap;
+import braid.replication.ReplicaStatus;
 import braid.shard.write.PartitionHeap;
 import java.util.Collection;
 import java.util.List;
@@ -92,7 +92,9 @@ public final class TableRoom {
                         .filter(report -> gainsSlots(report.node(), successors, catalog))
                         .allMatch(report -> holds(
                                 catalog.member(report.node()),
-                                (slotsHeldBy(report.node(), catalog) + slotsOf(report.node(), coming)) * written / slots,
+                                (slotsHeldBy(report.node(), catalog) + slotsOf(report.node(), coming))
+                                        * written
+                                        / slots,
                                 catalog));
     }
 

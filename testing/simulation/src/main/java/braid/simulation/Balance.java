@@ -59,7 +59,10 @@ final class Balance {
                 .map(shard -> Set.copyOf(catalog.replicasOf(shard)))
                 .toList();
         int ended = catalog.shardMap().ranges().size() - sets.size();
-        List<Integer> serving = catalog.members().stream().filter(Member::takesReplicas).map(Member::node).toList();
+        List<Integer> serving = catalog.members().stream()
+                .filter(Member::takesReplicas)
+                .map(Member::node)
+                .toList();
         Set<Integer> used = sets.stream().flatMap(Set::stream).collect(Collectors.toSet());
         return (Set.copyOf(sets).size() == sets.size() || ended >= ENDED_SHARDS_A_NODE * serving.size())
                 && serving.containsAll(used)

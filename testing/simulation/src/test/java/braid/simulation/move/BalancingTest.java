@@ -1,6 +1,5 @@
 package braid.simulation.move;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -19,6 +18,7 @@ import braid.simulation.SimReader;
 import braid.simulation.Story;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -91,7 +91,8 @@ class BalancingTest extends Story {
                 .containsExactly("a shard had 3.0 times its share of the writes");
 
         // A node's rate is of only 200 writes, so the keys are spread evenly and not at random.
-        List<String> bySlot = keys.stream().sorted(Comparator.comparingLong(this::slotOf)).toList();
+        List<String> bySlot =
+                keys.stream().sorted(Comparator.comparingLong(this::slotOf)).toList();
         for (int i = 0; i < 400; i++) {
             writer.write(orders, bySlot.get((int) (i * GOLDEN_RATIO % 1 * keys.size())), value);
             world.runFor(10_000);
