@@ -8,4 +8,4 @@
 
 **Cost.** The slot stays 3 to 6 s behind, and a reconnect reads that much again. At each new table, all tables wait while the server decodes the log from the slot's oldest point, for at most 30 s.
 
-**Test.** `FirstChangesTest`.
+**Tests.** `FirstChangesTest` and `SourceNewTablesTest`. A longer form of the second made 88 tables amid 6 kills and 12 broken connections, and none had a gap.

@@ -13,3 +13,5 @@ A digest of all relations would copy an audit table for each new partition. So a
 A sequence or an index that is renamed in the transaction that made it, or an index that was ever rebuilt, is not noticed.
 
 **Tests.** `AlteredTypesTest.aValueThatNamesAnObjectFollowsItsRenaming` and `otherTablesComeAndGoWithoutACopyOfOneThatNamesTables`.
+
+**Still open: a dropped relation.** These ways were weighed on paper, and none was built. A digest of all relations restarts the table's copy at each new or dropped one, so a large audit table beside hourly partitions might never be whole. It also misses a relation that comes and goes between two surveys. Remembering the names that were sent misses one that is made again. Only a scan of the table at each drop is exact.

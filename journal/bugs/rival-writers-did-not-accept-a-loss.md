@@ -11,3 +11,5 @@
 The seed passes with this change alone, on the build that it failed on. Six programs then accepted at once and outbid each other for 5 s, until they got `BUSY`. No writer was refused after an acceptance had succeeded.
 
 **Test.** The seeded runs. `NamesAfterLossesTest.whatAShardLostAfterItsMoveIsRefusedUntilTheLossIsAccepted` has the product's side.
+
+**A second reader** found the check weaker than before in one respect. In a run with both moves and a loss, a needless refusal with that message now passes, and so do the changes that its acceptance gives up, since their sequence numbers were inherited. Other runs, other refusals, and the checks of repeats and order are as they were.
