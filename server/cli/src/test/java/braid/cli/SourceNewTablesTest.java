@@ -1,10 +1,10 @@
 package braid.cli;
 
-import braid.protocol.SourceProtocol.TableState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.local.ClusterPlan;
+import braid.protocol.SourceProtocol.TableState;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
