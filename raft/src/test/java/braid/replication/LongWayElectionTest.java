@@ -16,9 +16,10 @@ class LongWayElectionTest {
             Cluster cluster = new Cluster(seed, 3).found(3);
             cluster.wires.delayMicros = oneWayMillis * 1_000L;
             cluster.run(2_000);
-            cluster.nodesUp().forEach(one -> cluster.nodesUp().stream()
-                    .filter(other -> !other.equals(one))
-                    .forEach(other -> cluster.reportLost(one, other)));
+            cluster.nodesUp()
+                    .forEach(one -> cluster.nodesUp().stream()
+                            .filter(other -> !other.equals(one))
+                            .forEach(other -> cluster.reportLost(one, other)));
             cluster.await(() -> !cluster.ledger(A).leads());
 
             assertThat(cluster.millisUntil(() -> cluster.leader(0) != null))

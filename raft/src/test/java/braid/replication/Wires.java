@@ -148,7 +148,8 @@ final class Wires {
         if (cuts.contains(direction) || random.nextDouble() < mishapChance) {
             return;
         }
-        long arrival = lastArrival.merge(direction, world.nowMicros() + delayMicros + random.nextLong(100, 400), Math::max);
+        long arrival =
+                lastArrival.merge(direction, world.nowMicros() + delayMicros + random.nextLong(100, 400), Math::max);
         boolean late = random.nextDouble() < mishapChance;
         if (late || random.nextDouble() < mishapChance) {
             world.schedule(random.nextLong(1L << random.nextInt(10, 23)), () -> receiver.accept(sent));
