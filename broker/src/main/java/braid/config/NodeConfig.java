@@ -110,9 +110,6 @@ public record NodeConfig(
             long keptFromBytesPerSecond,
             int fanOut,
             Moves moves) {
-        /** Neither a setting nor the load makes a tick longer. */
-        public static final int MAX_TICK_MILLIS = 200;
-
         public static final Tuning DEFAULT =
                 new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
 

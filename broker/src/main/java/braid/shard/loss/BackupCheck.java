@@ -5,7 +5,6 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema;
-import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
 import braid.model.BraidException;
 import braid.model.Dates;
@@ -22,13 +21,15 @@ import java.util.Optional;
  * folder, two newer ones look like a backup in which a replica was behind.
  */
 public final class BackupCheck {
+    /** An entry is dated at the end of the tick in which it is made, and the load never calls for a longer one. */
+    private static final long LONGEST_TICK_MILLIS = 40;
+
     private BackupCheck() {}
 
     /** Throws if a stopped node's folder was written after a time. Otherwise returns when it last was, if ever. Blocks. */
     public static Optional<Instant> requireTakenBy(Disk disk, Instant taken) throws IOException {
         Optional<Instant> written = lastWrite(disk);
-        // An entry is dated at the end of the tick in which it is made.
-        if (written.filter(taken.plusMillis(Tuning.MAX_TICK_MILLIS)::isBefore).isPresent()) {
+        if (written.filter(taken.plusMillis(LONGEST_TICK_MILLIS)::isBefore).isPresent()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("Nothing was changed: this folder was last written at %s, so it is no backup from %s. Put the backup in its"

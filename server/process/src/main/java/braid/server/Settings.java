@@ -20,6 +20,7 @@ public final class Settings {
     private static final int MAX_NODES = 10_000;
     private static final int MAX_FOUNDERS = 3;
     private static final boolean MOVES_BY_DEFAULT = false;
+    private static final int MAX_TICK_MILLIS = 200;
     private static final Address DEFAULT_LISTEN = new Address("127.0.0.1", 7400);
 
     public static final List<Setting<?>> ALL = Collections.unmodifiableList(DEFINED);
@@ -140,8 +141,8 @@ public final class Settings {
     /** Other nodes and writers take up one node's tick, and every write waits for it. */
     private static Duration tick(String text) {
         Duration tick = Values.positiveDuration(text);
-        if (tick.toMillis() > Tuning.MAX_TICK_MILLIS) {
-            throw Values.invalid("A tick is at most " + Tuning.MAX_TICK_MILLIS + "ms, since every write waits for it.");
+        if (tick.toMillis() > MAX_TICK_MILLIS) {
+            throw Values.invalid("A tick is at most " + MAX_TICK_MILLIS + "ms, since every write waits for it.");
         }
         return tick;
     }
