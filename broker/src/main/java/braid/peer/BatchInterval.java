@@ -1,5 +1,7 @@
 package braid.peer;
 
+import java.util.stream.LongStream;
+import java.util.function.ToIntFunction;
 import braid.link.LinkProtocol.Load;
 import java.util.List;
 import java.util.function.Predicate;
@@ -82,7 +84,7 @@ final class BatchInterval {
     private static final long COLD_MICROS = 14_000;
 
     /** So many measurements are averaged, so that a burst of compiling or collecting does not count as load. */
-    private static final int SMOOTHING = 4;
+    static final int SMOOTHING = 4;
 
     private static final long STEP_MICROS = 500;
 
@@ -127,14 +129,20 @@ final class BatchInterval {
         return Math.max(Math.max(least, leaders), Math.max(proxies, others));
     }
 
+    /** Returns how full some nodes and branches are: as the fullest, but for a quarter of the nodes. */
+    static int fuller(List<Load> loads, ToIntFunction<Load> percent) {
+        int ofBranches = loads.stream().filter(BatchInterval::isOfBranch).mapToInt(percent).max().orElse(0);
+        LongStream ofNodes = loads.stream().filter(load -> !isOfBranch(load)).mapToLong(percent::applyAsInt);
+        return Math.max(ofBranches, (int) mostButForOutliers(ofNodes, NODES_FOR_A_SLOW_ONE));
+    }
+
     private static long neededByMost(List<Load> loads, Predicate<Load> role, int nodesForASlowOne) {
-        long[] needs = loads.stream()
-                .filter(role)
-                .mapToLong(Load::tickMicros)
-                .filter(need -> need > 0)
-                .sorted()
-                .toArray();
-        return needs.length == 0 ? 0 : needs[needs.length - 1 - needs.length / nodesForASlowOne];
+        return mostButForOutliers(loads.stream().filter(role).mapToLong(Load::tickMicros), nodesForASlowOne);
+    }
+
+    private static long mostButForOutliers(LongStream figures, int nodesForAnOutlier) {
+        long[] sorted = figures.filter(figure -> figure > 0).sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length - 1 - sorted.length / nodesForAnOutlier];
     }
 
     /** A branch's head has left out its slow nodes already. */

@@ -1,5 +1,6 @@
 package braid.peer;
 
+import java.util.function.IntSupplier;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
@@ -25,12 +26,15 @@ public final class RoundMeter {
     /** A little under a second, for which the number of proxies holds. */
     private static final long PROXIES_HOLD_MICROS = 900_000;
 
+    private static final int VERSION_WITH_PERCENTS = 9;
+
     private record Report(Load load, long heardAt) {}
 
     private final Host host;
     private final Catalog catalog;
     private final TickNeed need;
     private final TickClock beat;
+    private final IntSupplier clusterVersion;
 
     /** If above 0, the tick whatever the load. */
     private final long fixedTickMicros;
@@ -42,7 +46,8 @@ public final class RoundMeter {
     private final ProxyCount proxyCount;
     private Load own = Load.NONE;
 
-    public RoundMeter(Host host, Catalog catalog, Links links, TickClock beat, NodeConfig config) {
+    public RoundMeter(Host host, Catalog catalog, Links links, TickClock beat, NodeConfig config, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.host = host;
         this.proxyCount = new ProxyCount(host.cores());
         this.catalog = catalog;
@@ -126,7 +131,11 @@ public final class RoundMeter {
                         Stream.of(own), reports.values().stream().map(Report::load))
                 .toList();
         Load sum = loads.stream().reduce(Load.NONE, Load::plus);
-        return new Load(BatchInterval.common(loads), sum.proxyMicros(), sum.leaders(), sum.leadersTickMicros());
+        Load all = new Load(BatchInterval.common(loads), sum.proxyMicros(), sum.leaders(), sum.leadersTickMicros());
+        return clusterVersion.getAsInt() < VERSION_WITH_PERCENTS
+                ? all
+                : all.withPercents(
+                        BatchInterval.fuller(loads, Load::proxyPercent), BatchInterval.fuller(loads, Load::leaderPercent));
     }
 
     /** Returns what the whole cluster should take up, if this node is at the top. Without changes the tick stays, for when they resume. */
@@ -140,7 +149,7 @@ public final class RoundMeter {
         int proxies = proxies();
         if (host.loop().nowMicros() >= proxiesDueAt) {
             proxiesDueAt = host.loop().nowMicros() + PROXIES_HOLD_MICROS;
-            proxies = proxyCount.next(proxies, load.proxyMicros(), catalog.nodes());
+            proxies = proxyCount.next(proxies, load, catalog.nodes());
         }
         return new Time(host.loop().wallMicros(), tick, proxies);
     }

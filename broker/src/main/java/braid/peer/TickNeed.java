@@ -38,6 +38,7 @@ final class TickNeed {
     private long batches;
     private double average;
     private double pace;
+    private double fullness;
     private boolean lacksCores;
 
     /** The tick wanted for commits, or 0 if this is no busy leader. */
@@ -72,7 +73,10 @@ final class TickNeed {
     /** Returns this node's load, in which it needs no tick if it has had no changes to handle. */
     Load load(long proxyMicros) {
         long tick = hasWork ? Math.max((long) Math.max(average, pace), reserveMicros()) : 0;
-        return new Load(tick, proxyMicros, averageForCommits > 0 ? 1 : 0, (long) averageForCommits);
+        boolean leads = averageForCommits > 0;
+        int percent = coldPeriodsLeft > 0 ? 0 : (int) Math.ceil(100 * fullness);
+        return new Load(tick, proxyMicros, leads ? 1 : 0, (long) averageForCommits)
+                .withPercents(!leads && proxyMicros > 0 ? percent : 0, leads ? percent : 0);
     }
 
     /** Returns how far apart this node's rounds must be, however short the tick. */
@@ -117,6 +121,7 @@ final class TickNeed {
             double withheld = isAlone && machine != null ? Math.max(0, machine.withheldCores()) / machine.cores() : 0;
             double full = isAlone ? Math.max(loop, Math.max(busy, perCore + withheld)) : loop;
             pace = BatchInterval.pace(Math.max((double) tick, pace), full, forRounds / cores);
+            fullness += (Math.min(1, full) - fullness) / BatchInterval.SMOOTHING;
             lacksCores = Math.max(full, busy) >= LACKS_CORES_FROM;
             busy = Math.max(perCore, busy - withheld); // What one host withholds concerns only its node.
             if (coldPeriodsLeft > 0) { // The compilers need as much again.
@@ -131,6 +136,7 @@ final class TickNeed {
         } else {
             average = 0;
             pace = 0;
+            fullness = 0;
             lacksCores = false;
         }
         CommitTimes.Median commit = commits.takeMedian();

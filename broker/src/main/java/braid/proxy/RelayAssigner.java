@@ -1,5 +1,6 @@
 package braid.proxy;
 
+import java.util.Comparator;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig.Tuning;
 import braid.link.Futures;
@@ -87,6 +88,7 @@ public final class RelayAssigner {
             return new Relays(List.of(new Relay(streams, List.of())));
         }
         Collections.rotate(relays, context.loop().random().nextInt(relays.size()));
+        relays.sort(Comparator.comparing(node -> router.mayBecomeProxy(node, branch)));
         Set<Integer> mergers = mergersOf(feed, streams);
         List<Integer> candidates = Stream.of(
                         fitFor(zone, relays), fitFor(zone, branch.helpers()), fitFor("", relays), relays)

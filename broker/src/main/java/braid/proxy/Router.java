@@ -201,6 +201,12 @@ public final class Router {
         return free.size() < branch.leaders().size() ? branch.helpers() : free;
     }
 
+    /** Returns whether a node is among the first that more load makes proxies of. A reader would stay on it. */
+    boolean mayBecomeProxy(int node, Branch branch) {
+        List<Integer> helpers = branch.helpers();
+        return helpers.subList(0, helpers.size() / 3).contains(node);
+    }
+
     List<Integer> lastIfAvoided(Collection<Integer> nodes) {
         return nodes.stream().sorted(Comparator.comparing(catalog::isAvoided)).toList();
     }

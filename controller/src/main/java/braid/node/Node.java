@@ -95,7 +95,7 @@ public final class Node {
                         .withVersions(spoken, version.current()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         TickClock beat = new TickClock(loop, () -> router().readBeat(shards().all()));
-        RoundMeter rounds = new RoundMeter(host, catalog, links, beat, config);
+        RoundMeter rounds = new RoundMeter(host, catalog, links, beat, config, version::current);
         context = new NodeContext(
                 host,
                 config,

@@ -256,9 +256,25 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param proxyMicros how long they take in a second to pass on what writers send them
      * @param leaders how many of them are busy leaders
      * @param leadersTickMicros the sum of the ticks that those want for their commits
+     * @param proxyPercent how full the fuller of their proxies are, or 0 if that is unknown or there are none
+     * @param leaderPercent the same of their leaders
      */
-    public record Load(long tickMicros, long proxyMicros, int leaders, long leadersTickMicros) {
+    public record Load(
+            long tickMicros,
+            long proxyMicros,
+            int leaders,
+            long leadersTickMicros,
+            @Since(9) int proxyPercent,
+            @Since(9) int leaderPercent) {
         public static final Load NONE = new Load(0, 0, 0, 0);
+
+        public Load(long tickMicros, long proxyMicros, int leaders, long leadersTickMicros) {
+            this(tickMicros, proxyMicros, leaders, leadersTickMicros, 0, 0);
+        }
+
+        public Load withPercents(int ofProxies, int ofLeaders) {
+            return new Load(tickMicros, proxyMicros, leaders, leadersTickMicros, ofProxies, ofLeaders);
+        }
 
         public Load plus(Load other) {
             return new Load(
