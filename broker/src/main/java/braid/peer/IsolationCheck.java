@@ -68,6 +68,7 @@ public final class IsolationCheck {
         this.question = question;
         this.producers = new PlainProducers(context);
         context.loop().every(LOOK_MICROS, this::look);
+        context.leaders().giveUpWhile(this::isCutOff);
     }
 
     /** Returns why this node cannot serve, if it cannot. Safe on any thread. */

@@ -1,5 +1,6 @@
 package braid.peer;
 
+import java.util.function.BooleanSupplier;
 import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.link.Dispatcher;
@@ -50,6 +51,7 @@ public final class Leaders {
     private final Map<Integer, Detour> detours = new HashMap<>();
     private final Set<Integer> asking = new HashSet<>();
     private final SlowLeaders slowLeaders;
+    private BooleanSupplier othersServeBetter = () -> false;
     private int openCalls;
 
     public Leaders(Loop loop, Catalog catalog, Peers peers, int self) {
@@ -100,6 +102,11 @@ public final class Leaders {
             askWhoLeads(shard, detour.through);
         }
         return detour.through;
+    }
+
+    /** Says how to tell that a caller should ask another node, rather than wait for a shard that is out of reach. */
+    void giveUpWhile(BooleanSupplier isCutOff) {
+        othersServeBetter = isCutOff;
     }
 
     public void learn(int shard, int leader) {
@@ -163,7 +170,7 @@ public final class Leaders {
      * request must be safe to repeat.
      */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> {
+        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> isWorthWaitingFor(request.shard()), () -> {
             if (of(request.shard()) == UNKNOWN) {
                 seekDetour(request.shard());
             }
@@ -173,6 +180,10 @@ public final class Leaders {
         return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.isRefusal(error, ErrorCode.NOT_LEADER) ? leaderless(request.shard()) : error));
+    }
+
+    private boolean isWorthWaitingFor(int shard) {
+        return !peers.isCutOff() && (reachesMajority(shard) || !othersServeBetter.getAsBoolean());
     }
 
     /**

@@ -142,7 +142,12 @@ public final class Proxy {
         int level = router.levelFor(shard, levelOf(sender, open.level()));
         int next = level == 0 ? Leaders.UNKNOWN : router.proxyTo(shard, level - 1);
         if (next == Leaders.UNKNOWN) {
-            return context.leaders().callOnce(new ReadSessionStart(shard));
+            return context.leaders()
+                    .callOnce(new ReadSessionStart(shard))
+                    .exceptionallyCompose(why -> CompletableFuture.failedFuture(
+                            Futures.isRefusal(why, ErrorCode.NOT_LEADER) && needsAnotherProxy(shard)
+                                    ? context.leaders().leaderless(shard)
+                                    : why));
         }
         SessionOpened recent = recentOpenings.get(shard);
         if (recent != null) {
@@ -278,13 +283,18 @@ public final class Proxy {
     private void onAnswer(int from, Ack ack) {
         if (ack.failure() != null && ack.failure().code() == ErrorCode.NOT_LEADER) {
             context.leaders().refusedBy(ack.shard(), from);
-            if (!context.leaders().reachesMajority(ack.shard())) { // Tells the writer to try another proxy.
+            if (needsAnotherProxy(ack.shard())) {
                 Failure cutOff = Failure.of(context.leaders().leaderless(ack.shard()));
                 answer(new Ack(ack.shard(), ack.session(), ack.number(), 0, new long[0], cutOff));
                 return;
             }
         }
         answer(ack);
+    }
+
+    /** A writer that hears {@code NOT_LEADER} waits here for an election, which this node could not hear of. */
+    private boolean needsAnotherProxy(int shard) {
+        return !context.leaders().reachesMajority(shard);
     }
 
     private void answer(Ack ack) {

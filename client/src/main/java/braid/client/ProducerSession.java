@@ -139,6 +139,9 @@ final class ProducerSession {
     /** Where the present attempt went. A refusal from anywhere else is stale. */
     private @Nullable Link link;
 
+    /** Where the last attempt went. Between quick refusals there is no present one most of the time. */
+    private @Nullable Link lastLink;
+
     private long attempt;
     private boolean windowWasFull;
     private boolean awaitsItsTurn;
@@ -486,6 +489,7 @@ final class ProducerSession {
         long now = loop.nowMicros();
         if (isUploading(now)) {
             deadlines.onSlowWay(now - inFlight.element().sentAt);
+            way.onSlowUpload(now - inFlight.element().sentAt);
         }
         if (link != null && isGivenTime()) {
             way.keep(link);
@@ -495,10 +499,11 @@ final class ProducerSession {
         if (isIdle() || now - waitingSince <= Math.max(stallMicros(), servesOthers ? PATIENCE_MICROS : 0)) {
             return;
         }
+        Link tried = link == null ? lastLink : link;
         if (servesOthers) {
-            goRound();
-        } else if (link != null) {
-            way.leave(link);
+            goRound(tried);
+        } else if (tried != null) {
+            way.leave(tried);
         }
         // Silence may be overload, which resending at a steady rate would only feed.
         silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
@@ -516,8 +521,11 @@ final class ProducerSession {
         return hasMuchInFlight()
                 && inFlight.element().sent
                 && now - inFlight.element().sentAt > LOOK_AT_UPLOAD_MICROS
-                && link != null
-                && link.backlogMicros() > STALL_MICROS / 2;
+                && isBackedUp();
+    }
+
+    private boolean isBackedUp() {
+        return link != null && link.backlogMicros() > STALL_MICROS / 2;
     }
 
     /** On a way that has been slow a copy is given its whole life. Another would only share the uplink with it. */
@@ -601,7 +609,7 @@ final class ProducerSession {
 
     /** Waiting for a turn with nothing on its way is no sign of a bad proxy. */
     private boolean mayGo(int batchBytes, int bytesAhead, long now) {
-        if (way.window.tryTake(batchBytes, now, bytesAhead == 0)) {
+        if (way.window.tryTake(batchBytes, now, bytesAhead == 0 && !isBackedUp())) {
             return true;
         }
         awaitsItsTurn = bytesAhead == 0;
@@ -619,6 +627,9 @@ final class ProducerSession {
         batch.copies++;
         batch.sentAt = now;
         batch.firstSentAt = batch.copies == 1 ? now : batch.firstSentAt;
+        if (way.uploadMicros() > 0) {
+            deadlines.onSlowWay(way.uploadMicros());
+        }
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
                 shard,
@@ -667,14 +678,14 @@ final class ProducerSession {
         refusedSince = Math.min(refusedSince, now);
         waitingSince = now;
         if (way.savedAt() < silentSince || now - refusedSince >= DETOUR_MICROS || (savedOnASpare && way == home)) {
-            goRound();
+            goRound(link);
         }
         return !way.leadsTo(link);
     }
 
-    private void goRound() {
+    private void goRound(@Nullable Link failed) {
         leftHomeAt = loop.nowMicros();
-        way = way.round(link);
+        way = way.round(failed);
     }
 
     private void onRefused(BraidException why, LogPoint logEnd) {
@@ -786,6 +797,7 @@ final class ProducerSession {
 
     private void rewind() {
         attempt++;
+        lastLink = link == null ? lastLink : link;
         link = null;
         opening = false;
         for (InFlight each : inFlight) {

@@ -44,6 +44,8 @@ final class Way {
     private long movedAt = NEVER;
     private long resumeAt = NEVER;
     private int searches;
+    private long uploadMicros;
+    private long uploadedAt = NEVER;
 
     Way(Nodes nodes, List<String> addresses) {
         this(nodes, Route.keepingTo(nodes, addresses), 0);
@@ -97,6 +99,17 @@ final class Way {
         if (from == inUse) {
             window.onAnswered(sentAt, nodes.loop.nowMicros());
         }
+    }
+
+    /** Hears that a copy is still being sent after so long. The uplink is the same for all sessions. */
+    void onSlowUpload(long micros) {
+        uploadMicros = Math.max(uploadMicros(), micros);
+        uploadedAt = nodes.loop.nowMicros();
+    }
+
+    /** Returns how long copies have lately taken to be sent, or 0 if that was quick. */
+    long uploadMicros() {
+        return nodes.loop.nowMicros() - uploadedAt <= uploadMicros ? uploadMicros : 0;
     }
 
     void onSaved() {

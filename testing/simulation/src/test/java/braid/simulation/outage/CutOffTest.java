@@ -1,5 +1,12 @@
 package braid.simulation.outage;
 
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.util.List;
+import braid.config.NodeConfig.Policy;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimReader;
+import braid.simulation.SimWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ErrorCode;
@@ -27,5 +34,37 @@ final class CutOffTest extends Story {
         awaitHealth();
         Write write = save("key");
         assertThat(readToEnd(reader().via(cutOff)).changes).containsExactly(write);
+    }
+
+    @Test
+    void aNewWritersFirstWriteLeavesIt() {
+        start(3, 6, 100, 2);
+        cutFromPeers(leaderOf(0));
+        pass(4);
+
+        List<SimWriter> writers = Stream.generate(() -> new SimWriter(cluster)).limit(30).toList();
+        writers.forEach(each -> each.write(orders, each.host.name(), "value"));
+
+        assertThat(await(() -> writers.stream().allMatch(SimWriter::isDone))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void newReadersLeaveAZoneWhoseNodesHearOnlyEachOther() {
+        start(new Plan(9, 18, Policy.DEFAULT, SMALL).inZones(3), 100, 2);
+        save("key");
+        for (SimNode inside : cluster.nodes) {
+            for (SimNode outside : cluster.nodes) {
+                if (inside.id() % 3 == 1 && outside.id() % 3 != 1) {
+                    network.cut(inside.name(), outside.name());
+                }
+            }
+        }
+        pass(6);
+
+        List<SimReader> readers = Stream.generate(this::team).limit(20).toList();
+        readers.forEach(each -> each.untilNow().open());
+
+        assertThat(await(() -> readers.stream().allMatch(SimReader::isClosed))).isLessThan(Duration.ofSeconds(3));
+        assertThat(readers).allSatisfy(each -> assertThat(each.changes).hasSize(1));
     }
 }
