@@ -24,19 +24,26 @@ final class PageEnd {
     /** The longest that a page holds a change, as when this node's clock is wrong. */
     private static final long HOLD_MICROS = 200_000;
 
+    /** A reader that is far behind pays for an opening with each page. If that was slow, both times are up to so much longer. */
+    private static final double MOST_STRETCH = 4;
+
     private final Loop loop;
     private final Runnable send;
     private final long askedAtMillis;
+    private final long askedAtMicros;
     private final Set<Integer> opening;
     private Loop.Timer timer = () -> {};
     private long leastLagMillis = Long.MAX_VALUE;
     private long deadline = Long.MAX_VALUE;
+    private long openingMicros = -1;
+    private double stretch = 1;
 
     PageEnd(Loop loop, Collection<Integer> streams, Runnable send) {
         this.opening = new HashSet<>(streams);
         this.loop = loop;
         this.send = send;
         this.askedAtMillis = loop.wallMicros() / 1000;
+        this.askedAtMicros = loop.nowMicros();
     }
 
     /** Hears that a stream has passed a hand-off, after which it opens anew. */
@@ -46,6 +53,9 @@ final class PageEnd {
 
     /** Hears of each batch. */
     void onHeardOf(int stream) {
+        if (openingMicros < 0) {
+            openingMicros = loop.nowMicros() - askedAtMicros;
+        }
         if (opening.remove(stream) && opening.isEmpty() && deadline != Long.MAX_VALUE) {
             sendAfterAPause();
         }
@@ -54,9 +64,10 @@ final class PageEnd {
     /** Hears how far all streams have come, after each batch from the first that has a change. */
     void onBatch(long completeMillis) {
         long lagMillis = loop.wallMicros() / 1000 - completeMillis;
-        deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
         // Stamps from the future say as little about the end of the stream as those from long ago.
         boolean farOff = Math.abs(lagMillis) > SLOW_WAY_MILLIS;
+        stretch = farOff ? Math.max(1, Math.min(MOST_STRETCH, (double) openingMicros / PAUSE_MICROS)) : 1;
+        deadline = Math.min(deadline, loop.nowMicros() + (long) (stretch * HOLD_MICROS));
         if (!farOff && completeMillis >= askedAtMillis - ON_THE_WAY_MILLIS) {
             sendAfter(0);
         } else if (farOff || lagMillis < leastLagMillis) {
@@ -76,7 +87,7 @@ final class PageEnd {
     }
 
     private void sendAfterAPause() {
-        sendAfter(Math.min(opening.isEmpty() ? PAUSE_MICROS : HOLD_MICROS, deadline - loop.nowMicros()));
+        sendAfter(Math.min(opening.isEmpty() ? (long) (stretch * PAUSE_MICROS) : HOLD_MICROS, deadline - loop.nowMicros()));
     }
 
     private void sendAfter(long micros) {

@@ -32,6 +32,9 @@ record Query(
     /** A long poll throws away what it has buffered, and a stalled stream keeps it. */
     private static final int PAGE_BUFFER_BYTES = 128 << 10;
 
+    /** With less, each part of a long page would be asked for only once the last is used, and wait its turn on every loop. */
+    private static final int LONG_PAGE_BUFFER_BYTES = 1 << 20;
+
     private static final int STREAM_BUFFER_BYTES = 512 << 10;
 
     enum Format {
@@ -138,7 +141,10 @@ record Query(
     }
 
     int bufferBytes() {
-        return isPage() ? PAGE_BUFFER_BYTES : STREAM_BUFFER_BYTES;
+        if (!isPage()) {
+            return STREAM_BUFFER_BYTES;
+        }
+        return worker.isEmpty() && limit > DEFAULT_PAGE ? LONG_PAGE_BUFFER_BYTES : PAGE_BUFFER_BYTES;
     }
 
     /** Reads through one node, the frontend's own, so that its readers share each page that comes to it. */

@@ -89,6 +89,17 @@ final class PageEndTest {
         assertThat(isSentAfter(11)).isTrue();
     }
 
+    @Test
+    void aReaderThatIsBehindGetsALongerPageForASlowOpening() {
+        batchAfter(150, 60_000);
+        for (int batch = 0; batch < 9; batch++) {
+            batchAfter(80, 60_000);
+        }
+
+        assertThat(isSentAfter(70)).isFalse();
+        assertThat(isSentAfter(11)).isTrue();
+    }
+
     private void batchAfter(int millis, long ageMillis) {
         assertThat(isSentAfter(millis)).isFalse();
         end.onHeardOf(0);
