@@ -66,7 +66,15 @@ public final class SourceTables {
         draft.remove(Source.KIND, source.name());
         catalog.all(OwedRows.KIND, "").stream()
                 .filter(rows -> rows.source().equals(source.name()))
-                .forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
+                .forEach(rows -> abandon(draft, catalog, rows));
+    }
+
+    private static void abandon(Draft draft, Catalog catalog, OwedRows rows) {
+        draft.remove(OwedRows.KIND, rows.name());
+        if (!rows.isOfOneRow() && catalog.feed(rows.table()) != null) {
+            OwedRows abandoned = OwedRows.abandoned(rows.table());
+            draft.put(OwedRows.KIND, abandoned.name(), abandoned);
+        }
     }
 
     private CompletableFuture<Spellings> spell(Source source, Feed table, Bytes key) {
@@ -104,8 +112,26 @@ public final class SourceTables {
                 .forEach(table -> draft.put(ProgressTable.KIND, table, new ProgressTable(table)));
         note.notes().delivered().stream()
                 .filter(rows -> rows.equals(catalog.get(OwedRows.KIND, rows.name())))
+                .flatMap(rows -> rows.isOfOneRow() ? rows.ofAllSources(catalog).stream() : Stream.of(rows))
                 .forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
-        note.notes().unfilled().forEach(table -> owe(draft, table, source, Bytes.EMPTY));
+        note.notes().missing().stream()
+                .filter(row -> row.equals(catalog.get(OwedRows.KIND, row.name())))
+                .filter(row -> row.ofAllSources(catalog).size() > 1)
+                .forEach(row -> draft.remove(OwedRows.KIND, row.name()));
+        note.notes().excluded().stream()
+                .flatMap(table -> catalog.all(OwedRows.KIND, table + "/").stream())
+                .filter(rows -> rows.source().equals(source.name()) && !rows.isOfOneRow())
+                .forEach(rows -> abandon(draft, catalog, rows));
+        note.notes().unfilled().stream()
+                .map(table -> OwedRows.abandoned(table).name())
+                .filter(name -> catalog.get(OwedRows.KIND, name) != null)
+                .forEach(name -> draft.remove(OwedRows.KIND, name));
+        // A source that has yet to be repaired may have lost rows in the same tables.
+        Source.allIn(catalog).stream()
+                .filter(each -> each.equals(source)
+                        || (each.spec().into().equals(source.spec().into())
+                                && each.beginning().precedesLossIn(catalog)))
+                .forEach(each -> note.notes().unfilled().forEach(table -> owe(draft, table, each, Bytes.EMPTY)));
     }
 
     private void owe(Draft draft, int table, Source source, Bytes key) {

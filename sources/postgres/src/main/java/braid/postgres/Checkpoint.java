@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,12 @@ public record Checkpoint(
         return with(captured, suspended, copies, rereads);
     }
 
+    /** Returns the captured and the suspended tables. */
+    public Stream<Table> known() {
+        return Stream.concat(
+                tables.values().stream(), suspended.values().stream().map(Suspension::table));
+    }
+
     /** Returns whether a captured table may lack rows or have wrong ones, until a copy or a reread has ended. */
     public boolean awaitsRows(Table table) {
         return awaitsCopy(table) || rereads.containsKey(table.id());
@@ -155,8 +162,9 @@ public record Checkpoint(
      * definition, and a successor could not tell whether the sink has one.
      *
      * @param index that of the first definition in the marker's transaction
+     * @param unheard the OIDs of those whose {@link FirstChanges} are owed too
      */
-    public record Owed(List<Table> tables, long commitLsn, long commitMicros, int xid, long index) {}
+    public record Owed(List<Table> tables, long commitLsn, long commitMicros, int xid, long index, Set<Long> unheard) {}
 
     public record Suspension(Table table, String reason) {}
 
