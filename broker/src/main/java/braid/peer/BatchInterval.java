@@ -1,10 +1,10 @@
 package braid.peer;
 
-import java.util.stream.LongStream;
-import java.util.function.ToIntFunction;
 import braid.link.LinkProtocol.Load;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 
 /**
  * The one rule for how long busy senders batch. A round costs about the same however few changes are in it. So the tick is the shortest
@@ -131,7 +131,11 @@ final class BatchInterval {
 
     /** Returns how full some nodes and branches are: as the fullest, but for a quarter of the nodes. */
     static int fuller(List<Load> loads, ToIntFunction<Load> percent) {
-        int ofBranches = loads.stream().filter(BatchInterval::isOfBranch).mapToInt(percent).max().orElse(0);
+        int ofBranches = loads.stream()
+                .filter(BatchInterval::isOfBranch)
+                .mapToInt(percent)
+                .max()
+                .orElse(0);
         LongStream ofNodes = loads.stream().filter(load -> !isOfBranch(load)).mapToLong(percent::applyAsInt);
         return Math.max(ofBranches, (int) mostButForOutliers(ofNodes, NODES_FOR_A_SLOW_ONE));
     }

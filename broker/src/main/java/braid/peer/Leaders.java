@@ -1,6 +1,5 @@
 package braid.peer;
 
-import java.util.function.BooleanSupplier;
 import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.link.Dispatcher;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -170,12 +170,13 @@ public final class Leaders {
      * request must be safe to repeat.
      */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> isWorthWaitingFor(request.shard()), () -> {
-            if (of(request.shard()) == UNKNOWN) {
-                seekDetour(request.shard());
-            }
-            return callOnce(request);
-        });
+        CompletableFuture<R> answer =
+                Futures.retrying(loop, CALL_MICROS, () -> isWorthWaitingFor(request.shard()), () -> {
+                    if (of(request.shard()) == UNKNOWN) {
+                        seekDetour(request.shard());
+                    }
+                    return callOnce(request);
+                });
         openCalls++;
         return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(

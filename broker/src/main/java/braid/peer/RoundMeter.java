@@ -1,6 +1,5 @@
 package braid.peer;
 
-import java.util.function.IntSupplier;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
@@ -11,6 +10,7 @@ import braid.link.TickClock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +46,8 @@ public final class RoundMeter {
     private final ProxyCount proxyCount;
     private Load own = Load.NONE;
 
-    public RoundMeter(Host host, Catalog catalog, Links links, TickClock beat, NodeConfig config, IntSupplier clusterVersion) {
+    public RoundMeter(
+            Host host, Catalog catalog, Links links, TickClock beat, NodeConfig config, IntSupplier clusterVersion) {
         this.clusterVersion = clusterVersion;
         this.host = host;
         this.proxyCount = new ProxyCount(host.cores());
@@ -135,7 +136,8 @@ public final class RoundMeter {
         return clusterVersion.getAsInt() < VERSION_WITH_PERCENTS
                 ? all
                 : all.withPercents(
-                        BatchInterval.fuller(loads, Load::proxyPercent), BatchInterval.fuller(loads, Load::leaderPercent));
+                        BatchInterval.fuller(loads, Load::proxyPercent),
+                        BatchInterval.fuller(loads, Load::leaderPercent));
     }
 
     /** Returns what the whole cluster should take up, if this node is at the top. Without changes the tick stays, for when they resume. */

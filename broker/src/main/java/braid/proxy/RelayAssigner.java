@@ -1,6 +1,5 @@
 package braid.proxy;
 
-import java.util.Comparator;
 import braid.catalog.Catalog;
 import braid.config.NodeConfig.Tuning;
 import braid.link.Futures;
@@ -19,6 +18,7 @@ import braid.proxy.ProxyTree.Branch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

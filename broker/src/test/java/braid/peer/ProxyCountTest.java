@@ -1,8 +1,8 @@
 package braid.peer;
 
-import braid.link.LinkProtocol.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.link.LinkProtocol.Load;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;

@@ -87,7 +87,8 @@ final class PageEnd {
     }
 
     private void sendAfterAPause() {
-        sendAfter(Math.min(opening.isEmpty() ? (long) (stretch * PAUSE_MICROS) : HOLD_MICROS, deadline - loop.nowMicros()));
+        sendAfter(Math.min(
+                opening.isEmpty() ? (long) (stretch * PAUSE_MICROS) : HOLD_MICROS, deadline - loop.nowMicros()));
     }
 
     private void sendAfter(long micros) {

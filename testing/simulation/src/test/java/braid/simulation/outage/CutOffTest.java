@@ -1,19 +1,19 @@
 package braid.simulation.outage;
 
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.List;
-import braid.config.NodeConfig.Policy;
-import braid.simulation.SimCluster.Plan;
-import braid.simulation.SimReader;
-import braid.simulation.SimWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.config.NodeConfig.Policy;
 import braid.model.ErrorCode;
 import braid.shard.ShardProtocol.ReadClosedStamp;
+import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimNode;
+import braid.simulation.SimReader;
+import braid.simulation.SimWriter;
 import braid.simulation.Story;
 import braid.simulation.check.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A node that its clients can reach, but its peers cannot. */
@@ -42,7 +42,8 @@ final class CutOffTest extends Story {
         cutFromPeers(leaderOf(0));
         pass(4);
 
-        List<SimWriter> writers = Stream.generate(() -> new SimWriter(cluster)).limit(30).toList();
+        List<SimWriter> writers =
+                Stream.generate(() -> new SimWriter(cluster)).limit(30).toList();
         writers.forEach(each -> each.write(orders, each.host.name(), "value"));
 
         assertThat(await(() -> writers.stream().allMatch(SimWriter::isDone))).isLessThan(Duration.ofSeconds(2));
