@@ -26,7 +26,7 @@ public final class RoundMeter {
     /** A little under a second, for which the number of proxies holds. */
     private static final long PROXIES_HOLD_MICROS = 900_000;
 
-    private static final int VERSION_WITH_PERCENTS = 9;
+    private static final int PERCENTS_SINCE = 9;
 
     private record Report(Load load, long heardAt) {}
 
@@ -133,7 +133,7 @@ public final class RoundMeter {
                 .toList();
         Load sum = loads.stream().reduce(Load.NONE, Load::plus);
         Load all = new Load(BatchInterval.common(loads), sum.proxyMicros(), sum.leaders(), sum.leadersTickMicros());
-        return clusterVersion.getAsInt() < VERSION_WITH_PERCENTS
+        return clusterVersion.getAsInt() < PERCENTS_SINCE
                 ? all
                 : all.withPercents(
                         BatchInterval.fuller(loads, Load::proxyPercent),

@@ -334,7 +334,16 @@ final class EventfulUpgradeTest {
                         row -> row.get("key").asText(), row -> row.get("value").asText()));
     }
 
+    /** A change names its stream only if the catalog has answered within a second, so this asks until it has. */
     private static Shell.Result tail(List<String> arguments) {
+        Shell.Result result;
+        do {
+            result = tailOnce(arguments);
+        } while (result.exitCode() == 0 && result.jsonLines().stream().anyMatch(change -> !change.has("stream")));
+        return result;
+    }
+
+    private static Shell.Result tailOnce(List<String> arguments) {
         return shell.run(Stream.of(List.of("tail"), arguments, List.of("--until-now", "--json", "--pass-hand-offs"))
                 .flatMap(List::stream)
                 .toArray());
