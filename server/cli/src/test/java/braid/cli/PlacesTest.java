@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,11 +99,7 @@ final class PlacesTest {
     @Test
     void aStrangerThatTakesNoAnswersIsClosedInTime() throws Exception {
         start(true);
-        Socket stranger = connectWithTls(cluster.httpAddress(0));
-        for (int i = 0; i < 120; i++) {
-            send(stranger, "GET /v1/openapi.json HTTP/1.1\r\nHost: localhost");
-            Thread.sleep(20);
-        }
+        Socket stranger = connectAndLetAnswersPileUp();
 
         // Reading would free the node's answer, so only a write can show that it has hung up. These make no request.
         assertThatThrownBy(() -> {
@@ -112,6 +109,22 @@ final class PlacesTest {
                     }
                 })
                 .isInstanceOf(IOException.class);
+    }
+
+    /** A node that is slow with its first answers has too many requests waiting, and hangs up. Then this begins again. */
+    private Socket connectAndLetAnswersPileUp() throws Exception {
+        while (true) {
+            Socket stranger = connectWithTls(cluster.httpAddress(0));
+            try {
+                for (int i = 0; i < 120; i++) {
+                    send(stranger, "GET /v1/openapi.json HTTP/1.1\r\nHost: localhost");
+                    Thread.sleep(20);
+                }
+                return stranger;
+            } catch (SocketException hungUp) {
+                stranger.close();
+            }
+        }
     }
 
     private void start(boolean secure) {
