@@ -18,6 +18,7 @@ import braid.proxy.ProxyTree.Branch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,7 @@ public final class RelayAssigner {
             return new Relays(List.of(new Relay(streams, List.of())));
         }
         Collections.rotate(relays, context.loop().random().nextInt(relays.size()));
+        relays.sort(Comparator.comparing(node -> router.mayBecomeProxy(node, branch)));
         Set<Integer> mergers = mergersOf(feed, streams);
         List<Integer> candidates = Stream.of(
                         fitFor(zone, relays), fitFor(zone, branch.helpers()), fitFor("", relays), relays)
