@@ -1,7 +1,9 @@
 import io.debezium.jdbc.JdbcConfiguration;
 import io.debezium.jdbc.JdbcConnection;
 import java.io.ByteArrayOutputStream;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -11,12 +13,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.postgresql.Driver;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.ReplicationProtocol;
+import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationConnectionImpl;
 import org.postgresql.replication.PGReplicationStream;
 
@@ -25,7 +29,7 @@ import org.postgresql.replication.PGReplicationStream;
  * which can be NULL. So a change that is read after a rename has no key, and after SET NOT NULL its NULLs become '', 0 or the default.
  *
  * <p>Debezium has no setting for either, but takes its connections from this class. They name the key that PostgreSQL's log has, and
- * call every other column nullable.
+ * call every other column nullable. Where the log names no key, today's stands in, and is nullable from the first change that lacks it.
  */
 public final class PastColumns implements JdbcConnection.ConnectionFactory {
     private static final JdbcConnection.ConnectionFactory PLAIN = JdbcConnection.patternBasedFactory(
@@ -41,7 +45,99 @@ public final class PastColumns implements JdbcConnection.ConnectionFactory {
     private static final int NULLABLE = 11;
 
     /** A table as it was. The log marks its primary key only under the default replica identity. */
-    private record Relation(long oid, List<String> columns, List<String> key) {}
+    private static final class Relation {
+        final List<String> columns = new ArrayList<>();
+        final List<String> key = new ArrayList<>();
+
+        /** The places of the columns that Debezium takes for NOT NULL only because they are in today's key. */
+        final BitSet presumedKey = new BitSet();
+
+        final ByteBuffer message;
+        final int oid;
+        boolean hasLackedKey;
+
+        /** Reads pgoutput's message Relation. */
+        Relation(ByteBuffer whole) {
+            message = whole.duplicate();
+            ByteBuffer in = whole.duplicate();
+            in.get(); // The kind.
+            oid = in.getInt();
+            textIn(in); // The schema.
+            textIn(in); // The name.
+            boolean hasDefaultIdentity = in.get() == 'd';
+            for (int left = in.getShort(); left > 0; left--) {
+                boolean isInIdentity = (in.get() & 1) != 0;
+                String name = textIn(in);
+                in.getLong(); // The type and its modifier.
+                columns.add(name);
+                if (hasDefaultIdentity && isInIdentity) {
+                    key.add(name);
+                }
+            }
+        }
+
+        /** Reads the old and the new row of an insert, an update or a delete. */
+        boolean lacksPresumedKey(ByteBuffer rows) {
+            while (!presumedKey.isEmpty() && rows.hasRemaining()) {
+                rows.get(); // Which row it is.
+                for (int column = 0, count = rows.getShort(); column < count; column++) {
+                    byte kind = rows.get();
+                    if (kind == 'n' && presumedKey.get(column)) {
+                        return true;
+                    } else if (kind == 't' || kind == 'b') {
+                        int length = rows.getInt();
+                        rows.position(rows.position() + length);
+                    }
+                }
+            }
+            return false;
+        }
+    }
+
+    /** Notes which table a stream describes. Before a change that lacks the presumed key, it describes that table again. */
+    private static final class Descriptions implements InvocationHandler {
+        private final PGReplicationStream plain;
+        private final Map<Integer, Relation> tables = new HashMap<>();
+        private volatile ByteBuffer heldBack;
+
+        Descriptions(PGReplicationStream plain) {
+            this.plain = plain;
+        }
+
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+            if (method.getName().startsWith("read")) {
+                DECODING.remove();
+                ByteBuffer message = heldBack != null ? heldBack : (ByteBuffer) call(plain, method, arguments);
+                heldBack = null;
+                return message == null ? null : passOn(message);
+            }
+            // A description has no position in the log.
+            return heldBack != null && method.getName().equals("getLastReceiveLSN")
+                    ? LogSequenceNumber.INVALID_LSN
+                    : call(plain, method, arguments);
+        }
+
+        private ByteBuffer passOn(ByteBuffer message) {
+            ByteBuffer in = message.duplicate();
+            byte kind = in.get();
+            if (kind == 'R') {
+                Relation table = new Relation(message);
+                tables.put(table.oid, table);
+                DECODING.set(table);
+            } else if (kind == 'I' || kind == 'U' || kind == 'D') {
+                Relation table = tables.get(in.getInt());
+                if (table != null && table.lacksPresumedKey(in)) {
+                    table.hasLackedKey = true;
+                    table.presumedKey.clear();
+                    heldBack = message;
+                    DECODING.set(table);
+                    return table.message.duplicate();
+                }
+            }
+            return message;
+        }
+    }
 
     private interface Amendment {
         Object apply(String method, Object[] arguments, Object result) throws SQLException;
@@ -65,12 +161,7 @@ public final class PastColumns implements JdbcConnection.ConnectionFactory {
     }
 
     private static PGReplicationStream amended(PGReplicationStream plain) {
-        return amend(PGReplicationStream.class, plain, (method, arguments, result) -> {
-            if (method.startsWith("read")) {
-                DECODING.set(result instanceof ByteBuffer message ? relationIn(message.duplicate()) : null);
-            }
-            return result;
-        });
+        return proxy(PGReplicationStream.class, new Descriptions(plain));
     }
 
     private static DatabaseMetaData amended(DatabaseMetaData plain) {
@@ -92,15 +183,27 @@ public final class PastColumns implements JdbcConnection.ConnectionFactory {
             }
             List<String> table = List.of(columns.getString("TABLE_SCHEM"), columns.getString("TABLE_NAME"));
             if (!keys.containsKey(table)) {
-                keys.put(table, new ArrayList<>());
-                try (ResultSet key = catalog.getPrimaryKeys(null, table.get(0), table.get(1))) {
-                    while (key.next()) {
-                        keys.get(table).add(key.getString("COLUMN_NAME"));
-                    }
-                }
+                keys.put(table, neverNullIn(table, catalog));
             }
             return keys.get(table).contains(columns.getString("COLUMN_NAME")) ? result : DatabaseMetaData.columnNullable;
         });
+    }
+
+    private static List<String> neverNullIn(List<String> table, DatabaseMetaData catalog) throws SQLException {
+        Relation past = DECODING.get();
+        if (past != null && (!past.key.isEmpty() || past.hasLackedKey)) {
+            return past.key;
+        }
+        List<String> today = new ArrayList<>();
+        try (ResultSet key = catalog.getPrimaryKeys(null, table.get(0), table.get(1))) {
+            while (key.next()) {
+                today.add(key.getString("COLUMN_NAME"));
+            }
+        }
+        if (past != null) {
+            today.stream().filter(past.columns::contains).map(past.columns::indexOf).forEach(past.presumedKey::set);
+        }
+        return today;
     }
 
     /** Returns a key's columns under their names of that time. Their order, which the log lacks, decides the bytes of an event's key. */
@@ -112,7 +215,7 @@ public final class PastColumns implements JdbcConnection.ConnectionFactory {
                 SELECT attname, array_position(indkey[0:indnkeyatts - 1], attnum) - 1
                 FROM pg_attribute LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary
                 WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum""")) {
-            query.setLong(1, table.oid);
+            query.setLong(1, Integer.toUnsignedLong(table.oid));
             for (ResultSet column = query.executeQuery(); column.next(); ) {
                 today.add(column.getString(1));
                 if (column.getObject(2) instanceof Integer place) {
@@ -146,27 +249,6 @@ public final class PastColumns implements JdbcConnection.ConnectionFactory {
         return query.executeQuery();
     }
 
-    /** Reads pgoutput's message Relation, and returns null for any other. */
-    private static Relation relationIn(ByteBuffer message) {
-        if (message.get() != 'R') {
-            return null;
-        }
-        Relation table = new Relation(Integer.toUnsignedLong(message.getInt()), new ArrayList<>(), new ArrayList<>());
-        textIn(message); // The schema.
-        textIn(message); // The name.
-        boolean hasDefaultIdentity = message.get() == 'd';
-        for (int left = message.getShort(); left > 0; left--) {
-            boolean isInIdentity = (message.get() & 1) != 0;
-            String name = textIn(message);
-            message.getLong(); // The type and its modifier.
-            table.columns.add(name);
-            if (hasDefaultIdentity && isInIdentity) {
-                table.key.add(name);
-            }
-        }
-        return table;
-    }
-
     private static String textIn(ByteBuffer message) {
         var text = new ByteArrayOutputStream();
         for (byte next = message.get(); next != 0; next = message.get()) {
@@ -176,13 +258,18 @@ public final class PastColumns implements JdbcConnection.ConnectionFactory {
     }
 
     private static <T> T amend(Class<T> type, T plain, Amendment amendment) {
-        return type.cast(Proxy.newProxyInstance(
-                PastColumns.class.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
-                    try {
-                        return amendment.apply(method.getName(), arguments, method.invoke(plain, arguments));
-                    } catch (InvocationTargetException failure) {
-                        throw failure.getCause();
-                    }
-                }));
+        return proxy(type, (proxy, method, arguments) -> amendment.apply(method.getName(), arguments, call(plain, method, arguments)));
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(PastColumns.class.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    private static Object call(Object plain, Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(plain, arguments);
+        } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -10,7 +11,7 @@ import braid.wire.Since;
 import java.util.List;
 
 /**
- * Says that a table lacks rows which a source has yet to read from its database. No snapshot of the table begins meanwhile.
+ * Says that a table lacks rows which a source has yet to read from its database. A snapshot that is asked for meanwhile waits.
  *
  * @param source empty if it has stopped following the table before the copy ended
  * @param key empty for all the rows of a first copy, or else that of a row which an erasure has taken
@@ -40,12 +41,20 @@ public record OwedRows(int table, String source, Bytes key, long ticket) {
         return key.length() > 0;
     }
 
-    /** Refuses for now if any of a feed's tables lacks rows. */
-    public static void requireNone(Catalog catalog, Feed feed) {
+    /** Returns the debts of a feed's tables. */
+    public static List<OwedRows> of(Catalog catalog, Feed feed) {
+        return feed.tables().stream()
+                .flatMap(table -> catalog.all(KIND, table.id() + "/").stream())
+                .toList();
+    }
+
+    /** Refuses for now if any of a feed's tables lacks a copy, or one of the erased rows with these names. */
+    public static void requireNone(Catalog catalog, Feed feed, Set<String> erased) {
         for (Table table : feed.tables()) {
-            List<OwedRows> owed = catalog.all(KIND, table.id() + "/");
-            if (!owed.isEmpty()) {
-                throw owed.get(0).refusalFor(table);
+            for (OwedRows owed : catalog.all(KIND, table.id() + "/")) {
+                if (!owed.isOfOneRow() || erased.contains(owed.name())) {
+                    throw owed.refusalFor(table);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.peer.Leaders;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -74,7 +75,24 @@ public final class Locator {
             boolean areKept = feed.tables().stream()
                     .allMatch(table -> Keeping.of(catalog, table.id()).latest());
             return (areKept ? CompletableFuture.<Void>completedFuture(null) : catalog.refresh())
-                    .thenRun(() -> OwedRows.requireNone(catalog, feed));
+                    .thenCompose(current -> awaitOwedRows(feed));
+        });
+    }
+
+    /**
+     * Waits here for the rows that are erased by now, since under steady erasures the client's every retry would meet new ones. A later
+     * erasure is like one in the midst of the snapshot: its row follows as a change.
+     */
+    private CompletableFuture<Void> awaitOwedRows(Feed feed) {
+        List<OwedRows> owed = OwedRows.of(context.catalog(), feed);
+        if (owed.isEmpty()) {
+            return completedFuture(null);
+        }
+        Set<String> names = owed.stream().map(OwedRows::name).collect(toSet());
+        long patience = owed.stream().allMatch(OwedRows::isOfOneRow) ? Leaders.CALL_MICROS : 0;
+        return Futures.retrying(context.loop(), patience, () -> {
+            OwedRows.requireNone(context.catalog(), feed, names);
+            return completedFuture(null);
         });
     }
 

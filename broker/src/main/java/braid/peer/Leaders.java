@@ -34,7 +34,9 @@ import java.util.function.Function;
 public final class Leaders {
     public static final int UNKNOWN = -1;
 
-    private static final long CALL_MICROS = 3_000_000;
+    /** How long a call looks for a leader. */
+    public static final long CALL_MICROS = 3_000_000;
+
     /** Each takes about 1 KiB. Every worker of a group keeps one open. */
     private static final int MAX_OPEN_CALLS = 32_768;
 

@@ -1,5 +1,7 @@
 package braid.erasure;
 
+import braid.protocol.ErasureProtocol.SpellingsListed;
+import braid.protocol.ErasureProtocol.ListSpellings;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
@@ -69,6 +71,9 @@ final class ErasureRequests {
 
     void start() {
         editor.serve(ListErasures.class, asked -> catalog.refresh().thenApply(fresh -> erasuresOf(asked.table())));
+        editor.serve(ListSpellings.class, asked -> catalog.refresh()
+                .thenCompose(fresh -> sources.spellingsOf(table(asked.table(), asked.key()), asked.key()))
+                .thenApply(SpellingsListed::new));
         editor.serve(PlanErasure.class, asked -> catalog.refresh().thenCompose(fresh -> plan(asked)));
         editor.serve(Erase.class, asked -> catalog.refresh().thenCompose(fresh -> erase(asked)));
         editor.serve(

@@ -84,7 +84,7 @@ public interface Connector {
         /** Completes once the request would survive a crash. */
         CompletableFuture<Void> backfill(List<String> tables);
 
-        /** Returns the keys that it gives the row which a key names, in a table of Braid's. {@code BUSY} while it is starting. */
+        /** Returns the keys that it may have given the row which a key names, in a table of Braid's. {@code BUSY} while it is starting. */
         List<Bytes> spellingsOf(String table, Bytes key);
 
         void stop();

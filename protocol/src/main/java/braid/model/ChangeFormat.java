@@ -212,12 +212,12 @@ public final class ChangeFormat {
         return (flags & NO_KEY) == 0;
     }
 
-    boolean namesPartition() {
+    public boolean namesPartition() {
         return (flags & (NO_KEY | PARTITION)) != 0;
     }
 
     /** Returns the partition that the change names, if it {@linkplain #namesPartition does}. */
-    int chosenPartition() {
+    public int chosenPartition() {
         return chosenPartition;
     }
 

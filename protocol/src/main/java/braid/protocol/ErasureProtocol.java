@@ -9,7 +9,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** Erasing a key. Tags 1910 to 1919, 2200 and 2201. Every request is safe to repeat, and to arrive late. */
+/** Erasing a key. Tags 1910 to 1919, 2200, 2201, 2880 and 2881. Every request is safe to repeat, and to arrive late. */
 public final class ErasureProtocol implements Vocabulary.Protocol {
     /** Asks how far each shard that may have a key has come. It changes nothing. */
     @Tag(1910)
@@ -47,6 +47,15 @@ public final class ErasureProtocol implements Vocabulary.Protocol {
     @Tag(2201)
     @Since(9)
     public record Erasures(List<ErasedKey> keys) implements Message {}
+
+    /** Asks which keys the erasure of one takes. There are several if a source writes the table. */
+    @Tag(2880)
+    @Since(9)
+    public record ListSpellings(String table, Bytes key) implements Request<SpellingsListed> {}
+
+    @Tag(2881)
+    @Since(9)
+    public record SpellingsListed(List<Bytes> keys) implements Message {}
 
     public enum ErasureState {
         /** None is on record. */

@@ -11,6 +11,9 @@ final class Site {
     /** How long a request is retried here, before its sender is told to. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** No attempt begins later than this, since one that finds no leader takes the node 3 s. */
+    static final Duration LAST_ATTEMPT = PATIENCE.minusSeconds(3);
+
     final FrontendContext context;
     final Loop loop;
     final Authenticator bearers;

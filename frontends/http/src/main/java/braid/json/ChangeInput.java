@@ -57,6 +57,18 @@ public record ChangeInput(
         return decode().headers();
     }
 
+    /** Returns the change with no headers but those by which a repeated put knows that the table has it. */
+    public ChangeInput withOnlySalvagedIds() {
+        ChangeFormat change = decode();
+        List<Header> ids = change.headers().stream()
+                .filter(header -> Salvaged.originIn(header).isPresent())
+                .toList();
+        ChangeInput bare = change.hasTimestamp()
+                ? ofRecord(change.key(), change.namesPartition() ? change.chosenPartition() : -1, value(), ids, change.timestamp())
+                : new ChangeInput(change.key(), value(), ids);
+        return new ChangeInput(bare.encoded, salvaged, position);
+    }
+
     /** Returns whether only a named writer can save it. That happens only to a salvaged change. */
     public boolean isOutsize() {
         return salvaged != null && (decode().valueLength() > Limits.VALUE_BYTES || bytes() > Limits.CHANGE_BYTES);

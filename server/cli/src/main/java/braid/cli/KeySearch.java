@@ -1,5 +1,8 @@
 package braid.cli;
 
+import braid.protocol.ErasureProtocol.ListSpellings;
+import braid.model.ErrorCode;
+import braid.link.Futures;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -22,15 +25,14 @@ final class KeySearch {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private final BraidClient client;
-    private final Bytes key;
+    private final Set<Bytes> keys = new HashSet<>();
     private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
 
     /** A row of a snapshot may be a change of the history too. */
     private final Set<List<Long>> found = new HashSet<>();
 
-    private KeySearch(BraidClient client, Bytes key) {
+    private KeySearch(BraidClient client) {
         this.client = client;
-        this.key = key;
     }
 
     /** How many values readers can get, and whether the whole table was searched for them. */
@@ -47,13 +49,29 @@ final class KeySearch {
     static Found search(BraidClient client, String name, Bytes key) {
         Table table = client.await(client.describe(name)).tables().get(0);
         ReadOptions all = ReadOptions.feed(name).untilNow();
-        ReadOptions options = table.pinned() ? all.wholeFeed() : all.partition(table.partitionOf(key));
-        KeySearch search = new KeySearch(client, key);
-        boolean isWhole = search.read(options.from(Start.earliest()))
+        KeySearch search = new KeySearch(client);
+        boolean hasAllKeys = search.spell(name, key);
+        List<ReadOptions> parts = table.pinned()
+                ? List.of(all.wholeFeed())
+                : search.keys.stream().map(table::partitionOf).distinct().map(all::partition).toList();
+        boolean isWhole = parts.stream().allMatch(part -> search.read(part.from(Start.earliest())))
                 && (client.await(client.admin().tablesKeepingLatest(List.of(name)))
                                 .isEmpty()
-                        || search.read(options.from(Start.snapshot())));
-        return new Found(search.found.size(), isWhole);
+                        || parts.stream().allMatch(part -> search.read(part.from(Start.snapshot()))));
+        return new Found(search.found.size(), hasAllKeys && isWhole);
+    }
+
+    /** Notes the key's spellings, and returns whether those are all. A source that is starting cannot name its own. */
+    private boolean spell(String table, Bytes key) {
+        keys.add(key);
+        List<Bytes> spellings = client.call(new ListSpellings(table, key))
+                .handle((listed, refusal) -> listed != null
+                        ? listed.keys()
+                        : Futures.isRefusal(refusal, ErrorCode.UNSUPPORTED_VERSION) ? List.of(key) : List.<Bytes>of())
+                .completeOnTimeout(List.of(), PATIENCE.toNanos() / 2, TimeUnit.NANOSECONDS)
+                .join();
+        keys.addAll(spellings);
+        return !spellings.isEmpty();
     }
 
     /** Returns whether it got to the end. */
@@ -71,7 +89,7 @@ final class KeySearch {
             while (!reader.isFinished() && System.nanoTime() - deadlineNanos < 0) {
                 Batch batch = reader.poll(Duration.ofMillis(100));
                 for (Change change : batch == null ? List.<Change>of() : batch.changes()) {
-                    if (change.key().equals(key) && !change.isDelete()) {
+                    if (keys.contains(change.key()) && !change.isDelete()) {
                         found.add(List.of((long) change.partition(), change.sequence()));
                     }
                 }

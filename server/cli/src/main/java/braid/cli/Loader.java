@@ -1,5 +1,6 @@
 package braid.cli;
 
+import org.jspecify.annotations.Nullable;
 import braid.client.BraidClient;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
@@ -15,7 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /** Saves lines of changes in a table. Each failure says how many of them are saved. */
 final class Loader {
@@ -44,11 +45,11 @@ final class Loader {
 
     /** Returns the number of changes, once all are saved. Another thread reads the lines, so that a silent pipe hides no failure. */
     long load(ChangeLines lines) throws IOException {
-        return load(lines, change -> true);
+        return load(lines, change -> change);
     }
 
-    /** Does the same for the changes that pass a test, which is given each in turn. */
-    long load(ChangeLines lines, Predicate<ChangeInput> wanted) throws IOException {
+    /** Does the same with what a function makes of each change in turn, unless that is null. */
+    long load(ChangeLines lines, Function<ChangeInput, @Nullable ChangeInput> wanted) throws IOException {
         FutureTask<Boolean> sending = new FutureTask<>(() -> {
             send(lines, wanted);
             return true;
@@ -75,10 +76,11 @@ final class Loader {
         }
     }
 
-    private void send(ChangeLines lines, Predicate<ChangeInput> wanted) throws IOException, InterruptedException {
+    private void send(ChangeLines lines, Function<ChangeInput, @Nullable ChangeInput> wanted) throws IOException, InterruptedException {
         try {
-            for (ChangeInput change; (change = lines.next()) != null; ) {
-                if (!wanted.test(change)) {
+            for (ChangeInput line; (line = lines.next()) != null; ) {
+                ChangeInput change = wanted.apply(line);
+                if (change == null) {
                     continue;
                 }
                 // Two writers keep no order between them, so an outsize change takes the whole window.

@@ -120,7 +120,7 @@ final class PutCommand extends WriteCommand {
     }
 
     private void load(BraidClient client, Table target, InputStream in, SalvageFilter filter) throws IOException {
-        long saved = new Loader(client, table, patience()).load(linesOf(in, target), filter::isWanted);
+        long saved = new Loader(client, table, patience()).load(linesOf(in, target), filter::toSave);
         filter.verify();
         filter.report(terminal().err());
         output().print(new Summary(table, saved), "Saved " + Words.count(saved, "change") + " in " + table + ".");

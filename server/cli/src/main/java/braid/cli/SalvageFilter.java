@@ -72,7 +72,8 @@ final class SalvageFilter {
             Recovered fate,
             @Nullable SalvagedKey key,
             @Nullable Keyless keyless,
-            boolean mayBeResent) {}
+            boolean mayBeResent,
+            boolean isDelete) {}
 
     private static final int KEYS_SHOWN = 10;
 
@@ -158,7 +159,7 @@ final class SalvageFilter {
         if (keyless != null) {
             lastLookalike.put(keyless, Stamps.NONE);
         }
-        lines.add(new Line(log, salvaged.stamp(), fate, key, keyless, salvaged.mayBeResent()));
+        lines.add(new Line(log, salvaged.stamp(), fate, key, keyless, salvaged.mayBeResent(), change.value() == null));
     }
 
     /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
@@ -208,10 +209,10 @@ final class SalvageFilter {
                 "A named writer may have written the lines of %s, and then sends them again by itself.");
     }
 
-    /** Takes each change again, in order. */
-    boolean isWanted(ChangeInput change) {
+    /** Takes each change again, in order, and returns what to save of it, if anything. */
+    @Nullable ChangeInput toSave(ChangeInput change) {
         if (change.salvaged() == null) {
-            return true;
+            return change;
         } else if (readThrough == null) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -220,7 +221,7 @@ final class SalvageFilter {
         int line = nextLine++;
         if (present.get(line)) {
             repeats++;
-            return false;
+            return null;
         }
         boolean isWanted = switch (obstacleTo(line)) {
             case NONE -> true;
@@ -228,8 +229,12 @@ final class SalvageFilter {
             case RESENT, DOUBTFUL -> doubtful == Choice.SAVE;
             case NEWER -> outdated == Choice.SAVE;
         };
-        skipped += isWanted ? 0 : 1;
-        return isWanted;
+        if (!isWanted) {
+            skipped++;
+            return null;
+        }
+        SalvagedKey key = lines.get(line).key();
+        return key != null && key.isErasedSince(boundsOf(lines.get(line))) ? change.withOnlySalvagedIds() : change;
     }
 
     void report(PrintStream out) {
@@ -240,7 +245,7 @@ final class SalvageFilter {
         Set<@Nullable SalvagedKey> erased = heldBy(Obstacle.ERASED);
         if (!erased.isEmpty()) {
             out.println(
-                    "Skipped the lines of %s, for an erasure. To save one that was written after it, remove its field \"salvaged\"."
+                    "Skipped lines of %s, for an erasure. To save one that was written after it, remove its field \"salvaged\"."
                             .formatted(describe(erased::contains)));
         }
     }
@@ -343,7 +348,7 @@ final class SalvageFilter {
         boolean hasGap = hasExpired && !firstShared.containsKey(line.log());
         SalvagedKey key = line.key();
         Obstacle inTable = key != null
-                ? key.obstacleTo(number, boundsOf(line), hasGap)
+                ? key.obstacleTo(number, boundsOf(line), hasGap, line.isDelete())
                 : hasGap
                                 || lastLookalike.getOrDefault(line.keyless(), Stamps.NONE)
                                         > boundsOf(line).keptThrough()

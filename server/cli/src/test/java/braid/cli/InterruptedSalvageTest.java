@@ -229,7 +229,7 @@ class InterruptedSalvageTest {
             filter.note(line);
             filter.compare();
             meanwhile.run();
-            assertThat(filter.isWanted(line)).isTrue();
+            assertThat(filter.toSave(line)).isEqualTo(line);
             client.await(client.writer().write(table, line.decode()));
             return catchThrowableOfType(BraidException.class, filter::verify);
         }

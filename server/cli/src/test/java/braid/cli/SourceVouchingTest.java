@@ -314,6 +314,40 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(changes(USERS)).hasSize(2).noneMatch(SourceVouchingTest::hasAdasAddress);
     }
 
+    @Test
+    void anErasureFindsTheValuesFromBeforeItsKeyWasWidened() throws Exception {
+        sql("create table users (id int primary key, email text); insert into users values (17, 'ada@example.org')");
+        add().succeeded();
+        catchUp("shop");
+        sql("alter table users alter id type bigint");
+        while (changes(USERS).stream().filter(SourceVouchingTest::hasAdasAddress).count() < 2) {
+            catchUp("shop");
+        }
+        sql("delete from users");
+        catchUp("shop");
+
+        assertThat(shell.run("erase", USERS, "{\"id\":\"17\"}", "--force").succeeded())
+                .contains("Readers could get 2 values");
+        assertThat(changes(USERS)).isNotEmpty().noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @Test
+    void anErasureFindsARowOfATableThatTheDatabaseHasDropped() throws Exception {
+        sql("""
+                create table users (shop int, id bigint, email text, primary key (shop, id));
+                insert into users values (1, 17, 'ada@example.org'), (17, 1, 'bob@example.org')""");
+        add().succeeded();
+        catchUp("shop");
+        sql("drop table users");
+        catchUp("shop");
+
+        shell.run("erase", USERS, "{\"id\": 17, \"shop\": \"1\"}", "--force").succeeded();
+
+        assertThat(changes(USERS))
+                .noneMatch(SourceVouchingTest::hasAdasAddress)
+                .anyMatch(change -> String.valueOf(change.valueText()).contains("bob@"));
+    }
+
     private static boolean hasAdasAddress(Change change) {
         return String.valueOf(change.valueText()).contains("ada@");
     }

@@ -114,6 +114,25 @@ class TrimmedSalvageTest {
     }
 
     @Test
+    void theLostDeleteOfAnErasedKeyIsSavedOnceWithoutItsHeadersUnlessTheKeyIsBack() throws Exception {
+        writeToBoth("stock", "new");
+        for (String key : List.of("ada", "bob")) {
+            lines.add("{\"key\": \"%s\", \"op\": \"delete\", \"headers\": {\"town\": \"Turin\"}, \"salvaged\": \"%s\"}"
+                    .formatted(key, new Salvaged(0, 7, ++lastStamp, 0, lines.size() + 1, Stamps.NONE, 0, 0, 1)));
+            shell.run("erase", "orders", key, "--force").succeeded();
+        }
+        shell.run("put", "orders", "bob", "back").succeeded();
+
+        shell.run("put", "orders", "--file", file()).succeeded();
+        shell.run("put", "orders", "--file", file()).succeeded();
+
+        assertThat(shell.run("tail", "orders", "--until-now", "--json").jsonLines())
+                .noneMatch(change -> change.toString().contains("Turin"))
+                .map(change -> change.get("op").asText() + " " + change.get("key").asText())
+                .containsExactly("put stock", "put bob", "delete ada");
+    }
+
+    @Test
     void aNamedWritersLargestValueIsSavedOnceAndInOrder() throws Exception {
         writeToBoth("stock", "new");
         addLine("photo", "before", lastStamp + 1);

@@ -73,7 +73,7 @@ final class RowKeys {
         return type == BIGINT || SMALL_INTEGERS.contains(type);
     }
 
-    private static long typeOf(Table table, String name) {
+    static long typeOf(Table table, String name) {
         return table.columns().stream()
                 .filter(column -> column.name().equals(name))
                 .mapToLong(Table.Column::typeOid)
@@ -81,7 +81,7 @@ final class RowKeys {
                 .orElse(0);
     }
 
-    private static JsonNode jsonOf(Bytes typed) {
+    static JsonNode jsonOf(Bytes typed) {
         try {
             return EXACT.readTree(typed.array(), typed.offset(), typed.length());
         } catch (IOException noJson) {

@@ -80,11 +80,7 @@ final class SourceRun implements Connector.Run {
 
     @Override
     public List<Bytes> spellingsOf(String table, Bytes key) {
-        return status.tablesWrittenTo(table).stream()
-                .flatMap(each -> RowKeys.parse(each, key).stream())
-                .map(Json::write)
-                .distinct()
-                .toList();
+        return KeySpellings.of(key, status.tablesWrittenTo(table));
     }
 
     @Override

@@ -140,6 +140,58 @@ class DebeziumTest extends Captures {
     }
 
     @Test
+    void aColumnThatLaterBecomesTheKeyKeepsItsNulls() throws Exception {
+        postgres.execute("create table orders (id int primary key); create table notes (n int)");
+        startCapture(NEVER);
+
+        postgres.execute("""
+                alter table orders add number int; insert into orders values (1); update orders set number = 101;
+                alter table orders drop constraint orders_pkey, add primary key (number);
+                alter table notes add id int; insert into notes values (0, 0), (1, null); update notes set id = 1 where n = 1;
+                alter table notes add primary key (id); insert into notes values (2, 2)""");
+
+        assertThat(read("orders", 2)).containsExactly("{id:1} c {id:1,number:null}", "{id:1} u {id:1,number:101}");
+        assertThat(read("notes", 6))
+                .filteredOn(event -> event.contains("id:0"))
+                .containsExactly("{id:0} c {n:0,id:0}");
+        assertThat(read("notes", 6)).endsWith("{id:1} c {n:1,id:1}", "{id:2} c {n:2,id:2}");
+    }
+
+    @Test
+    void aTableThatHasKeysOnlyInItsPartitionsSendsWholeOldRows() throws Exception {
+        postgres.execute("""
+                create table visits (id int, day int) partition by range (day);
+                create table visits_1 partition of visits (primary key (id)) for values from (0) to (100)""");
+        startCapture(NEVER);
+
+        postgres.execute("""
+                create table visits_2 partition of visits (primary key (id)) for values from (100) to (200);
+                insert into visits values (1, 7), (2, 107); update visits set day = 8 where id = 1; delete from visits where id = 2""");
+
+        assertThat(read("visits", 4, "before")).startsWith("c null", "c null", "u {id:1,day:7}", "d {id:2,day:107}");
+    }
+
+    /** Generated columns show something only on PostgreSQL 18, and lists of columns only from 15 on. */
+    @Test
+    void aTableThatIsPublishedInPartStillTakesUpdatesAndDeletes() throws Exception {
+        int release = Integer.parseInt(postgres.query("show server_version_num").get(0)) / 10_000;
+        startCapture(NEVER);
+        postgres.execute("""
+                create table keyless (id int, twice int generated always as (2 * id) stored);
+                create table orders (like keyless including all); alter table orders add primary key (id);
+                create table virtual (id int, twice int generated always as (2 * id) %s); alter table virtual add primary key (id);
+                create table listed (id int, secret text); alter table listed add primary key (id);
+                create publication other for table orders, listed %s""".formatted(release < 18 ? "stored" : "virtual", release < 15 ? "" : "(id)"));
+
+        for (String table : List.of("keyless", "orders", "virtual", "listed")) {
+            postgres.execute("insert into %s values (1); update %1$s set id = id; delete from %1$s".formatted(table));
+            assertThat(read(table, 3).subList(0, 3))
+                    .map(event -> event.replaceFirst("^\\{id:1} ", "").charAt(0))
+                    .containsExactly('c', 'u', 'd');
+        }
+    }
+
+    @Test
     void partitionedAndKeylessTablesAndThoseWithForeignNamesEachGetTheirOwnChanges() throws Exception {
         postgres.execute("""
                 create table orders (id int primary key) partition by range (id);
@@ -177,6 +229,10 @@ class DebeziumTest extends Captures {
 
     /** Returns at least so many of a table's events, each as its key, its kind and its row. */
     private List<String> read(String table, int count) throws Exception {
+        return read(table, count, "after");
+    }
+
+    private List<String> read(String table, int count, String row) throws Exception {
         awaitTable("shop.public." + table);
         Reader feed = braid.reader(ReadOptions.feed("shop.public." + table));
         List<String> read = new ArrayList<>();
@@ -184,7 +240,7 @@ class DebeziumTest extends Captures {
             for (Batch batch = feed.poll(); batch != null; batch = feed.poll()) {
                 for (Change change : batch) {
                     JsonNode event = change.value() == null ? null : json.readTree(change.valueText());
-                    String rest = event == null ? "" : event.get("op") + " " + event.get("after");
+                    String rest = event == null ? "" : event.get("op") + " " + event.get(row);
                     String key = change.keyText().startsWith("{") ? change.keyText() : "";
                     read.add((key + " " + rest).strip().replace("\"", ""));
                 }

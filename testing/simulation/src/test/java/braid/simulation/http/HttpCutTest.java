@@ -1,5 +1,6 @@
 package braid.simulation.http;
 
+import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.SimCluster;
@@ -73,6 +74,39 @@ public final class HttpCutTest extends Story {
                 .contains("TIMED_OUT", "may be saved")
                 .doesNotContain("closed by");
         List.of(1, 2).forEach(id -> node(id).host.resume());
+    }
+
+    @Test
+    void everyRequestToAShardThatIsDownForAllIsRefusedWithinTenSeconds() {
+        start(6, 12, 500, 4);
+        List.of(1, 2).forEach(id -> node(id).host.kill());
+        pass(3);
+        List<StringBuilder> heard = List.of(
+                ask("GET " + CHANGES + "?wait=1s&from=earliest", ""),
+                ask("GET " + CHANGES + "?wait=1s&from=latest", ""),
+                ask("GET " + CHANGES + "?wait=1s&group=team", ""),
+                ask("GET /v1/groups", ""),
+                ask("POST /v1/groups/crew/workers", "{\"feed\": \"orders\"}"),
+                ask("POST /v1/tables/orders/erase", "{\"key\": \"a\", \"force\": true}"));
+
+        world.runFor(10_500_000);
+
+        assertThat(heard).allSatisfy(answer -> assertThat(answer).startsWith("HTTP/1.1 503").containsIgnoringCase("Retry-After"));
+        List.of(1, 2).forEach(id -> node(id).restart());
+    }
+
+    @ExpectedToFail
+    void aNewWriterNeedsOnlyTheShardsThatItWritesTo() {
+        start(6, 2, 500, 4);
+        List<SimNode> dead = cluster.replicasOf(1).subList(0, 2);
+        dead.forEach(node -> node.host.kill());
+        pass(3);
+        StringBuilder heard = ask(cluster, 0, "POST /v1/tables/orders/writers", "");
+
+        pass(15);
+        dead.forEach(SimNode::restart);
+
+        assertThat(heard).as(ExpectedToFail.SYMPTOM).startsWith("HTTP/1.1 201");
     }
 
     private void make(Cut cut) {

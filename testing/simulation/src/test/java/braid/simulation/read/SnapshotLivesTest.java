@@ -295,6 +295,25 @@ final class SnapshotLivesTest extends Story {
         assertThat(rows).as(ExpectedToFail.SYMPTOM).isNotEmpty();
     }
 
+    @ExpectedToFail
+    void aNewSnapshotNeedsNeitherTheCatalogNorTheShardsThatAreDownWithIt() {
+        startWithStock();
+        cluster.replicasOf(Catalog.SHARD).subList(0, 2).forEach(node -> node.host.kill());
+        pass(3);
+
+        List<Change> rows = new ArrayList<>();
+        try (Reader reader =
+                world.await(cluster.operator.openReader(snapshotOf("stock").streams(1)))) {
+            for (int second = 0; second < 10; second++) {
+                pass(1);
+                Optional.ofNullable(reader.poll()).ifPresent(batch -> rows.addAll(batch.changes()));
+            }
+        }
+        restartTheDead();
+
+        assertThat(rows).as(ExpectedToFail.SYMPTOM).isNotEmpty();
+    }
+
     private void startWithStock() {
         start(new Plan(6, 2, Policy.DEFAULT, SMALL), 16, 2);
         world.await(cluster.operator.admin().keepingLatest().createTable("stock", 16, "", 2));
