@@ -239,6 +239,17 @@ final class Exchange {
         timers.schedule(micros, () -> attempt(step));
     }
 
+    /** Refuses if some calls have not ended in time. Each has a timeout of its own, so several in a row could take too long. */
+    <T> CompletableFuture<T> inTime(CompletableFuture<T> calls) {
+        after(Site.PATIENCE.toMillis() * 1000, () -> {
+            if (!calls.isDone()) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE, "The cluster has not answered in time. See 'braid cluster status'.", 1000);
+            }
+        });
+        return calls;
+    }
+
     /** Answers with a result as JSON, when it comes. */
     void reply(HttpResponseStatus status, CompletableFuture<?> result) {
         outcome = result;

@@ -74,7 +74,8 @@ final class ReadRoutes {
         } else if (query.group().isPresent()) {
             readForGroup(exchange, query, query.group().get());
         } else {
-            exchange.when(exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)), reader -> {
+            ReadOptions options = query.readOptions(Starts.parse(query.from()), site);
+            exchange.when(exchange.inTime(exchange.client().openReader(options)), reader -> {
                 reader.trimmedThrough().ifPresent(exchange::tellOfTrim);
                 new ResponsePump(site, exchange, query, reader, null).start();
             });
@@ -133,7 +134,7 @@ final class ReadRoutes {
                         .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
+        exchange.when(exchange.inTime(opened), reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
     }
 
     private void join(Exchange exchange) {
@@ -149,13 +150,14 @@ final class ReadRoutes {
             throw Exchange.invalid("A session lasts from 2s to 1h.");
         }
         Groups groups = exchange.groups();
-        exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
+        CompletableFuture<?> joined = exchange.client().call(new Describe(feed)).thenCompose(described -> {
             long member = site.loop.random().nextLong(1, Long.MAX_VALUE);
             return Groups.makingIfNew(
                     at -> WorkerRequest.join(exchange, member, described, name, (int) session.toMillis(), minEpoch, at),
                     () -> tryStart(exchange, ReadOptions.feed(feed).from(start))
                             .thenCompose(tried -> groups.locate(exchange.name(), start, described)));
-        }));
+        });
+        exchange.reply(CREATED, exchange.inTime(joined));
     }
 
     /**

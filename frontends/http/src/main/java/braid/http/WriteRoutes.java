@@ -356,12 +356,12 @@ final class WriteRoutes {
         long session = site.loop.random().nextLong();
         exchange.reply(
                 HttpResponseStatus.CREATED,
-                AdminRoutes.describeTable(exchange)
+                exchange.inTime(AdminRoutes.describeTable(exchange)
                         .thenCompose(described -> exchange.client()
                                 .call(new Locate(
                                         described.feed().id(), List.of(WriterId.WITNESS, View.WHOLE_FEED), Edge.LATEST))
                                 .thenApply(now -> new NewWriter(
-                                        idOf(session, described, now).toString()))));
+                                        idOf(session, described, now).toString())))));
     }
 
     private static WriterId idOf(long session, Described described, Located now) {
