@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -52,6 +53,7 @@ public final class Leaders {
     private final Map<Integer, Detour> detours = new HashMap<>();
     private final Set<Integer> asking = new HashSet<>();
     private final SlowLeaders slowLeaders;
+    private BooleanSupplier othersServeBetter = () -> false;
     private int openCalls;
 
     public Leaders(Loop loop, Catalog catalog, Peers peers, int self) {
@@ -102,6 +104,11 @@ public final class Leaders {
             askWhoLeads(shard, detour.through);
         }
         return detour.through;
+    }
+
+    /** Says how to tell that a caller should ask another node, rather than wait for a shard that is out of reach. */
+    void giveUpWhile(BooleanSupplier isCutOff) {
+        othersServeBetter = isCutOff;
     }
 
     public void learn(int shard, int leader) {
@@ -165,16 +172,21 @@ public final class Leaders {
      * request must be safe to repeat.
      */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> {
-            if (of(request.shard()) == UNKNOWN) {
-                seekDetour(request.shard());
-            }
-            return callOnce(request);
-        });
+        CompletableFuture<R> answer =
+                Futures.retrying(loop, CALL_MICROS, () -> isWorthWaitingFor(request.shard()), () -> {
+                    if (of(request.shard()) == UNKNOWN) {
+                        seekDetour(request.shard());
+                    }
+                    return callOnce(request);
+                });
         openCalls++;
         return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.isRefusal(error, ErrorCode.NOT_LEADER) ? leaderless(request.shard()) : error));
+    }
+
+    private boolean isWorthWaitingFor(int shard) {
+        return !peers.isCutOff() && (reachesMajority(shard) || !othersServeBetter.getAsBoolean());
     }
 
     /**
