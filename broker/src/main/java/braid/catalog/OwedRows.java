@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -9,6 +8,7 @@ import braid.model.Table;
 import braid.wire.Bytes;
 import braid.wire.Since;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Says that a table lacks rows which a source has yet to read from its database. A snapshot that is asked for meanwhile waits.

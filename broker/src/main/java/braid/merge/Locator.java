@@ -1,6 +1,5 @@
 package braid.merge;
 
-import braid.peer.Leaders;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -22,6 +21,7 @@ import braid.model.ShardMap;
 import braid.model.SlotShards;
 import braid.model.Stamps;
 import braid.model.View;
+import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
 import braid.protocol.Arguments;

@@ -1,7 +1,5 @@
 package braid.erasure;
 
-import braid.protocol.ErasureProtocol.SpellingsListed;
-import braid.protocol.ErasureProtocol.ListSpellings;
 import braid.catalog.Catalog;
 import braid.catalog.Erasure;
 import braid.catalog.Schema;
@@ -31,9 +29,11 @@ import braid.protocol.ErasureProtocol.ErasureState;
 import braid.protocol.ErasureProtocol.ErasureStatus;
 import braid.protocol.ErasureProtocol.Erasures;
 import braid.protocol.ErasureProtocol.ListErasures;
+import braid.protocol.ErasureProtocol.ListSpellings;
 import braid.protocol.ErasureProtocol.PlanErasure;
 import braid.protocol.ErasureProtocol.ReadErasure;
 import braid.protocol.ErasureProtocol.ShardEnd;
+import braid.protocol.ErasureProtocol.SpellingsListed;
 import braid.shard.ShardProtocol.Close;
 import braid.source.SourceTables;
 import braid.wire.Bytes;
@@ -71,9 +71,11 @@ final class ErasureRequests {
 
     void start() {
         editor.serve(ListErasures.class, asked -> catalog.refresh().thenApply(fresh -> erasuresOf(asked.table())));
-        editor.serve(ListSpellings.class, asked -> catalog.refresh()
-                .thenCompose(fresh -> sources.spellingsOf(table(asked.table(), asked.key()), asked.key()))
-                .thenApply(SpellingsListed::new));
+        editor.serve(
+                ListSpellings.class,
+                asked -> catalog.refresh()
+                        .thenCompose(fresh -> sources.spellingsOf(table(asked.table(), asked.key()), asked.key()))
+                        .thenApply(SpellingsListed::new));
         editor.serve(PlanErasure.class, asked -> catalog.refresh().thenCompose(fresh -> plan(asked)));
         editor.serve(Erase.class, asked -> catalog.refresh().thenCompose(fresh -> erase(asked)));
         editor.serve(

@@ -89,7 +89,10 @@ final class Authenticator {
 
     private Bearer open(String token) {
         return new Bearer(
-                context.client(token).timeout(Site.LAST_ATTEMPT).build(), newWay(token), newWay(token), new HashMap<>());
+                context.client(token).timeout(Site.LAST_ATTEMPT).build(),
+                newWay(token),
+                newWay(token),
+                new HashMap<>());
     }
 
     private Way newWay(String token) {

@@ -244,7 +244,9 @@ final class Exchange {
         after(Site.PATIENCE.toMillis() * 1000, () -> {
             if (!calls.isDone()) {
                 throw new BraidException(
-                        ErrorCode.UNAVAILABLE, "The cluster has not answered in time. See 'braid cluster status'.", 1000);
+                        ErrorCode.UNAVAILABLE,
+                        "The cluster has not answered in time. See 'braid cluster status'.",
+                        1000);
             }
         });
         return calls;

@@ -134,7 +134,9 @@ final class ReadRoutes {
                         .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(exchange.inTime(opened), reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
+        exchange.when(
+                exchange.inTime(opened),
+                reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
     }
 
     private void join(Exchange exchange) {

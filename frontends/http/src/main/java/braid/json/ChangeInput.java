@@ -64,7 +64,12 @@ public record ChangeInput(
                 .filter(header -> Salvaged.originIn(header).isPresent())
                 .toList();
         ChangeInput bare = change.hasTimestamp()
-                ? ofRecord(change.key(), change.namesPartition() ? change.chosenPartition() : -1, value(), ids, change.timestamp())
+                ? ofRecord(
+                        change.key(),
+                        change.namesPartition() ? change.chosenPartition() : -1,
+                        value(),
+                        ids,
+                        change.timestamp())
                 : new ChangeInput(change.key(), value(), ids);
         return new ChangeInput(bare.encoded, salvaged, position);
     }

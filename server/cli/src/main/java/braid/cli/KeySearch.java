@@ -1,17 +1,17 @@
 package braid.cli;
 
-import braid.protocol.ErasureProtocol.ListSpellings;
-import braid.model.ErrorCode;
-import braid.link.Futures;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.model.Words;
+import braid.protocol.ErasureProtocol.ListSpellings;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.HashSet;
@@ -53,7 +53,11 @@ final class KeySearch {
         boolean hasAllKeys = search.spell(name, key);
         List<ReadOptions> parts = table.pinned()
                 ? List.of(all.wholeFeed())
-                : search.keys.stream().map(table::partitionOf).distinct().map(all::partition).toList();
+                : search.keys.stream()
+                        .map(table::partitionOf)
+                        .distinct()
+                        .map(all::partition)
+                        .toList();
         boolean isWhole = parts.stream().allMatch(part -> search.read(part.from(Start.earliest())))
                 && (client.await(client.admin().tablesKeepingLatest(List.of(name)))
                                 .isEmpty()

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import org.jspecify.annotations.Nullable;
 import braid.client.BraidClient;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
@@ -17,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Saves lines of changes in a table. Each failure says how many of them are saved. */
 final class Loader {
@@ -76,7 +76,8 @@ final class Loader {
         }
     }
 
-    private void send(ChangeLines lines, Function<ChangeInput, @Nullable ChangeInput> wanted) throws IOException, InterruptedException {
+    private void send(ChangeLines lines, Function<ChangeInput, @Nullable ChangeInput> wanted)
+            throws IOException, InterruptedException {
         try {
             for (ChangeInput line; (line = lines.next()) != null; ) {
                 ChangeInput change = wanted.apply(line);

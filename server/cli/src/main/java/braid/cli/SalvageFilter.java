@@ -210,7 +210,8 @@ final class SalvageFilter {
     }
 
     /** Takes each change again, in order, and returns what to save of it, if anything. */
-    @Nullable ChangeInput toSave(ChangeInput change) {
+    @Nullable
+    ChangeInput toSave(ChangeInput change) {
         if (change.salvaged() == null) {
             return change;
         } else if (readThrough == null) {

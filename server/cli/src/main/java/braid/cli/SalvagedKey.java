@@ -95,7 +95,8 @@ final class SalvagedKey {
 
     /** Takes whether retention may have removed changes from after the histories parted. A line that the table has is later than those. */
     Obstacle obstacleTo(int line, Bounds bounds, boolean hasGap, boolean isDelete) {
-        // An erasure saves no change, so a reader that has the key still needs its delete, unless it gets something newer.
+        // An erasure saves no change, so a reader that has the key still needs its delete, unless it gets something
+        // newer.
         if (isErasedSince(bounds) && (!isDelete || hasNewerThan(bounds))) {
             return Obstacle.ERASED;
         } else if (hasNewerThan(bounds)) {

@@ -320,7 +320,10 @@ final class SourceVouchingTest extends SourceFixture {
         add().succeeded();
         catchUp("shop");
         sql("alter table users alter id type bigint");
-        while (changes(USERS).stream().filter(SourceVouchingTest::hasAdasAddress).count() < 2) {
+        while (changes(USERS).stream()
+                        .filter(SourceVouchingTest::hasAdasAddress)
+                        .count()
+                < 2) {
             catchUp("shop");
         }
         sql("delete from users");

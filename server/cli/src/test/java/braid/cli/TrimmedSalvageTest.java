@@ -128,7 +128,8 @@ class TrimmedSalvageTest {
 
         assertThat(shell.run("tail", "orders", "--until-now", "--json").jsonLines())
                 .noneMatch(change -> change.toString().contains("Turin"))
-                .map(change -> change.get("op").asText() + " " + change.get("key").asText())
+                .map(change ->
+                        change.get("op").asText() + " " + change.get("key").asText())
                 .containsExactly("put stock", "put bob", "delete ada");
     }
 

@@ -30,11 +30,12 @@ final class KeySpellings {
     /** Takes the definitions that the source has of the table. */
     static List<Bytes> of(Bytes typed, List<Table> tables) {
         List<ObjectNode> defined = tables.stream()
-                .flatMap(table -> RowKeys.parse(table, typed).stream().flatMap(key -> withAndWithoutQuotes(
-                        key,
-                        table.key().stream()
-                                .filter(column -> !JSON_TYPES.contains(RowKeys.typeOf(table, column)))
-                                .toList())))
+                .flatMap(table -> RowKeys.parse(table, typed).stream()
+                        .flatMap(key -> withAndWithoutQuotes(
+                                key,
+                                table.key().stream()
+                                        .filter(column -> !JSON_TYPES.contains(RowKeys.typeOf(table, column)))
+                                        .toList())))
                 .toList();
         return (defined.isEmpty() ? guessed(RowKeys.jsonOf(typed)) : defined.stream())
                 .map(Json::write)

@@ -151,9 +151,7 @@ class DebeziumTest extends Captures {
                 alter table notes add primary key (id); insert into notes values (2, 2)""");
 
         assertThat(read("orders", 2)).containsExactly("{id:1} c {id:1,number:null}", "{id:1} u {id:1,number:101}");
-        assertThat(read("notes", 6))
-                .filteredOn(event -> event.contains("id:0"))
-                .containsExactly("{id:0} c {n:0,id:0}");
+        assertThat(read("notes", 6)).filteredOn(event -> event.contains("id:0")).containsExactly("{id:0} c {n:0,id:0}");
         assertThat(read("notes", 6)).endsWith("{id:1} c {n:1,id:1}", "{id:2} c {n:2,id:2}");
     }
 

@@ -1,8 +1,8 @@
 package braid.simulation.http;
 
-import braid.simulation.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.simulation.ExpectedToFail;
 import braid.simulation.SimCluster;
 import braid.simulation.SimNode;
 import braid.simulation.SimSocket;
@@ -91,7 +91,9 @@ public final class HttpCutTest extends Story {
 
         world.runFor(10_500_000);
 
-        assertThat(heard).allSatisfy(answer -> assertThat(answer).startsWith("HTTP/1.1 503").containsIgnoringCase("Retry-After"));
+        assertThat(heard)
+                .allSatisfy(
+                        answer -> assertThat(answer).startsWith("HTTP/1.1 503").containsIgnoringCase("Retry-After"));
         List.of(1, 2).forEach(id -> node(id).restart());
     }
 
