@@ -8,6 +8,8 @@
 
 **Fix.** Each stream that had a trimmed partition gets the end of its time with it, and no other stream gets anything. A shard that does not know a layout yet is sent the feed. To wait for it was tried first, and let one node that heard no news stop all pruning. A start has the note of a coming trim made at once, and asks the index about the last layout. A note that needs only the first layout outlasts a restore. [The options](../trim-notice.md#what-stays-inexact) are with the design.
 
+**Left.** After a trim without a note, the changes are gone, and a stream that had such a partition earlier is still told.
+
 **Cost.** A start at the earliest of a prefix feed, or of a feed that has moved, asks each trimmed shard once more, and can wait 1 s for a note.
 
 **Tests.** `NeedlessNoticesTest`, `StaleTrimNoteTest.anIdleCursorOutlivesATrimByALeaderThatHasNotHeardOfAMove` and `ExpiryTest.aPrefixFeedsCursorOutlivesOtherKeysThoughARestoreFollowsTheirTrim`.

@@ -1,5 +1,6 @@
 package braid.simulation.retention;
 
+import braid.client.Reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -104,6 +105,28 @@ class ExpiryTest extends Story {
 
     @ExpectedToFail
     void aChangeOfAPartitionThatHasLeftExpiresNoCursorThoughItIsTrimmedInHaste() {
+        Cursor cursor = trimInHasteWhatHasLeftStreamZero();
+
+        Throwable refusal = catchThrowable(
+                () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
+        assertThat(refusal)
+                .satisfiesAnyOf(
+                        none -> assertThat(none).isNull(),
+                        why -> assertThat(why).hasMessageContaining("retention has removed"));
+        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
+    }
+
+    @ExpectedToFail
+    void aReaderFromTheEarliestIsNotToldOfAChangeOfAPartitionThatHasLeftThoughItIsTrimmedInHaste() {
+        trimInHasteWhatHasLeftStreamZero();
+
+        try (Reader reader = world.await(cluster.operator.openReader(ReadOptions.feed("changes").streams(0)))) {
+            assertThat(reader.trimmedThrough()).as(ExpectedToFail.SYMPTOM).isEmpty();
+        }
+    }
+
+    /** Returns that stream's cursor from before. */
+    private Cursor trimInHasteWhatHasLeftStreamZero() {
         cluster.createTable("other", 40, "");
         String leaver = keyOfStream(0);
         Cursor cursor = readToEnd(reader(0)).lastCursor();
@@ -119,14 +142,7 @@ class ExpiryTest extends Story {
         cluster.nodes.forEach(SimNode::restart);
         pass(15);
         awaitHealth();
-
-        Throwable refusal = catchThrowable(
-                () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
-        assertThat(refusal)
-                .satisfiesAnyOf(
-                        none -> assertThat(none).isNull(),
-                        why -> assertThat(why).hasMessageContaining("retention has removed"));
-        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
+        return cursor;
     }
 
     @ParameterizedTest
