@@ -1,10 +1,10 @@
 package braid.simulation.retention;
 
-import braid.client.Reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -120,7 +120,8 @@ class ExpiryTest extends Story {
     void aReaderFromTheEarliestIsNotToldOfAChangeOfAPartitionThatHasLeftThoughItIsTrimmedInHaste() {
         trimInHasteWhatHasLeftStreamZero();
 
-        try (Reader reader = world.await(cluster.operator.openReader(ReadOptions.feed("changes").streams(0)))) {
+        try (Reader reader = world.await(
+                cluster.operator.openReader(ReadOptions.feed("changes").streams(0)))) {
             assertThat(reader.trimmedThrough()).as(ExpectedToFail.SYMPTOM).isEmpty();
         }
     }
