@@ -6,30 +6,42 @@ import braid.history.StoredFile;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.shard.Shard;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * How far a shard may trim at one moment and lose no latest value. Finding that out visits every table that keeps its values, so one
- * answer serves for many trims.
+ * How far a shard may trim at one moment and lose no latest value. Finding that out anew visits every table that keeps its values, so
+ * frequent questions go to {@link UnflushedTables}.
  */
 public final class FlushedStamps {
-    /** A table with changes after those that its files have. */
-    private record Behind(int table, long through) {}
-
     private final Shard shard;
-    private final List<Behind> behind;
+    private final Catalog catalog;
+
+    /** For each table with changes after those that its files have, how far those reach. */
+    private final Map<Integer, Long> behind = new HashMap<>();
 
     public FlushedStamps(Shard shard, Catalog catalog) {
         this.shard = shard;
-        this.behind = Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
+        this.catalog = catalog;
+        Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
                 .distinct()
-                .map(table -> new TableValues(shard, table))
-                .filter(values -> !values.reach(Long.MAX_VALUE) && values.areKept(catalog))
-                .map(values -> new Behind(values.table(), values.through()))
-                .toList();
+                .forEach(this::review);
+    }
+
+    void review(int table) {
+        TableValues values = new TableValues(shard, table);
+        if (values.areKept(catalog) && !values.reach(Long.MAX_VALUE)) {
+            behind.put(table, values.through());
+        } else {
+            behind.remove(table);
+        }
+    }
+
+    boolean isBehind(int table) {
+        return behind.containsKey(table);
     }
 
     public boolean allow(TableStamps trim) {
@@ -48,8 +60,8 @@ public final class FlushedStamps {
     }
 
     private LongStream blocking(TableStamps trim) {
-        return behind.stream()
-                .filter(each -> each.through < trim.of(each.table))
-                .mapToLong(Behind::through);
+        return behind.entrySet().stream()
+                .filter(each -> each.getValue() < trim.of(each.getKey()))
+                .mapToLong(Map.Entry::getValue);
     }
 }

@@ -254,7 +254,7 @@ final class SnapshotService {
         }
         return reader.awaitFlush(values, point)
                 .thenCompose(waited -> requireWhole(values, point))
-                .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
+                .thenCompose(whole -> reader.inTurn(turn -> scan(turn, values, request)));
     }
 
     private CompletableFuture<ValueFound> find(Shard shard, FindValue request) {
@@ -267,13 +267,13 @@ final class SnapshotService {
     /** The files always have the latest rows, so each part is read from those that are listed in its turn. */
     private CompletableFuture<ValueFound> findAfter(long sequence, TableValues values, FindValue request) {
         Shard shard = values.shard();
-        return reader.inTurn(() -> {
+        return reader.inTurn(turn -> {
                     shard.span().requireReaching(Long.MAX_VALUE);
                     if (shard.closedStamp() < request.closed() || !values.reach(request.closed())) {
                         throw stillCompacting(shard);
                     }
                     long latest = Math.max(values.through(), values.inheritedThrough());
-                    return reader.read(
+                    return turn.read(
                             shard,
                             new SnapshotScan.Query(
                                     values.files(),
@@ -292,7 +292,7 @@ final class SnapshotService {
         TableValues values =
                 new TableValues(shard, PartitionIds.table(request.after().partition()));
         return (mayExport(values, request) ? reader.awaitFlush(values, end) : completedFuture(false))
-                .thenCompose(waited -> reader.inTurn(() -> {
+                .thenCompose(waited -> reader.inTurn(turn -> {
                     if (!mayExport(values, request) || !values.reach(end)) {
                         throw new BraidException(
                                 ErrorCode.BUSY, "Shard " + shard.id() + " cannot hand over its latest values yet.");
@@ -309,7 +309,7 @@ final class SnapshotService {
                             listing == null ? List.of() : listing.expired(),
                             values.ages().through(end),
                             listing == null ? List.of() : listing.forgotten());
-                    return reader.read(
+                    return turn.read(
                                     shard,
                                     new SnapshotScan.Query(
                                             values.files(),
@@ -336,7 +336,7 @@ final class SnapshotService {
     }
 
     /** The files are chosen in the same turn of the loop in which they are found to have all that the snapshot needs. */
-    private CompletableFuture<SnapshotRows> scan(TableValues values, ReadSnapshot request) {
+    private CompletableFuture<SnapshotRows> scan(ValueReader.Turn turn, TableValues values, ReadSnapshot request) {
         long point = request.after().stamp();
         if (!isReserved(values, point)) {
             return refuseUnreserved(values, point);
@@ -344,7 +344,7 @@ final class SnapshotService {
         if (!values.reach(point) || values.gapAt(point, context.catalog()) != null) {
             throw stillCompacting(values.shard());
         }
-        return reader.read(
+        return turn.read(
                 values.shard(),
                 new SnapshotScan.Query(
                         values.files(),
@@ -352,7 +352,8 @@ final class SnapshotService {
                         request.endPartition(),
                         request.prefixes(),
                         false,
-                        Math.max(point, values.inheritedThrough())));
+                        Math.max(point, values.inheritedThrough())),
+                request.mostRowBytes() > 0 ? request.mostRowBytes() : Integer.MAX_VALUE);
     }
 
     /**

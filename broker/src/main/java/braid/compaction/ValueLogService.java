@@ -24,7 +24,7 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** A shard leader's part in compacted topics: it reads a partition's latest values as the log that comes before its history. */
 final class ValueLogService {
@@ -46,7 +46,7 @@ final class ValueLogService {
 
     private CompletableFuture<SnapshotRows> read(Shard shard, ReadValueLog request) {
         Position after = request.after();
-        return withValues(shard, after.partition(), after.stamp(), values -> {
+        return withValues(shard, after.partition(), after.stamp(), (values, turn) -> {
             long start = startOf(values, after.partition());
             if (after.sequence() < start) {
                 throw new BraidException(
@@ -54,7 +54,7 @@ final class ValueLogService {
                         "Offset %d has passed retention; the oldest kept is %d.".formatted(after.sequence(), start));
             }
             requireNoLoss(values);
-            return reader.read(
+            return turn.read(
                     shard,
                     new SnapshotScan.Query(
                             filesThrough(values, after.stamp()), after, after.partition() + 1, List.of(), true));
@@ -62,7 +62,7 @@ final class ValueLogService {
     }
 
     private CompletableFuture<ValueSequence> findStart(Shard shard, FindValueStart request) {
-        return withValues(shard, request.partition(), request.through(), values -> {
+        return withValues(shard, request.partition(), request.through(), (values, turn) -> {
             CompactionRules rules = values.compaction(catalog);
             long start = startOf(values, request.partition());
             long lapsed = rules == null || !request.isLasting() || catalog.get(Schema.DOUBT, "") != null
@@ -78,12 +78,12 @@ final class ValueLogService {
                 shard,
                 request.partition(),
                 request.through(),
-                values -> lastThrough(values, request.partition(), request.through())
+                (values, turn) -> lastThrough(values, request.partition(), request.through())
                         .thenApply(ValueSequence::new));
     }
 
     private CompletableFuture<ValueLogFacts> describe(Shard shard, DescribeValueLog request) {
-        return withValues(shard, request.partition(), request.through(), values -> {
+        return withValues(shard, request.partition(), request.through(), (values, turn) -> {
             Listing listing = values.listing();
             Position expired = listing == null ? null : Listing.lastIn(listing.expired(), request.partition());
             return CompletableFuture.completedFuture(new ValueLogFacts(
@@ -97,18 +97,18 @@ final class ValueLogService {
 
     /** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
     private <T> CompletableFuture<T> withValues(
-            Shard shard, long partition, long through, Function<TableValues, CompletableFuture<T>> read) {
+            Shard shard, long partition, long through, BiFunction<TableValues, ValueReader.Turn, CompletableFuture<T>> read) {
         TableValues values = new TableValues(shard, PartitionIds.table(partition));
         requireServing(values);
         return reader.awaitFlush(values, through)
-                .thenCompose(waited -> reader.inTurn(() -> {
+                .thenCompose(waited -> reader.inTurn(turn -> {
                     requireServing(values);
                     if (shard.closedStamp() < through || !values.reach(through)) {
                         throw new BraidException(
                                 ErrorCode.BUSY,
                                 "Shard " + shard.id() + " does not have the partition's latest values yet.");
                     }
-                    return read.apply(values);
+                    return read.apply(values, turn);
                 }));
     }
 

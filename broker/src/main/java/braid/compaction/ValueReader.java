@@ -9,6 +9,7 @@ import braid.latest.SnapshotScan;
 import braid.link.Futures;
 import braid.model.ErasedKeys;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Reads a leader's files of latest values on a few workers, at the pace of other history. */
 final class ValueReader {
@@ -30,11 +30,51 @@ final class ValueReader {
     /** The partitions of a shard that one reader goes through, named by their end. */
     private record Range(int shard, long endPartition) {}
 
+    /** Ends an ordinary turn that has met an outsize row. */
+    private static final class NeedsRoom extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NeedsRoom() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** The right to read rows up to a size. */
+    final class Turn {
+        private final int room;
+
+        private Turn(int room) {
+            this.room = room;
+        }
+
+        CompletableFuture<SnapshotRows> read(Shard shard, SnapshotScan.Query query) {
+            return read(shard, query, Integer.MAX_VALUE);
+        }
+
+        /** Only announces a row for which the asker has no room. */
+        CompletableFuture<SnapshotRows> read(Shard shard, SnapshotScan.Query query, int roomOfAsker) {
+            int maxBytes = context.config().tuning().pageBytes();
+            ErasedKeys erased = shard.erased();
+            int mostRowBytes = Math.min(room, roomOfAsker);
+            return scan(shard, query.endPartition(), scan -> scan.read(query, maxBytes, mostRowBytes, erased))
+                    .thenCompose(found -> {
+                        int heldBack = found.heldBack() > roomOfAsker ? found.heldBack() : 0;
+                        if (found.heldBack() > heldBack && found.pieces().isEmpty()) {
+                            throw new NeedsRoom();
+                        }
+                        found.pieces().forEach(piece -> rowsRead += piece.changes());
+                        return shards.paceHistory(found.pieces())
+                                .thenApply(due -> new SnapshotRows(found.pieces(), found.reached(), heldBack));
+                    });
+        }
+    }
+
     private final NodeContext context;
     private final Shards shards;
     private final ValueFolder folder;
     private final Compactor compactor;
     private final JobLimit reads;
+    private final JobLimit outsizeReads;
     private final Map<Integer, SnapshotScan> scans = new HashMap<>();
 
     /** A range stays with one worker, which remembers where its last read ended. */
@@ -50,6 +90,8 @@ final class ValueReader {
         this.folder = folder;
         this.compactor = compactor;
         this.reads = new JobLimit(context.loop(), READS_AT_ONCE);
+        long fitting = HeapShare.LATEST_VALUES.ampleOf(context.host()) / Limits.PINNED_BATCH_BYTES;
+        this.outsizeReads = new JobLimit(context.loop(), (int) Math.max(1, Math.min(READS_AT_ONCE, fitting)));
         context.counters().add("snapshot_rows_total", () -> rowsRead);
     }
 
@@ -74,24 +116,20 @@ final class ValueReader {
                         false);
     }
 
-    /** A read must choose its files in its turn, since those that are replaced are soon deleted. */
-    <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> read) {
+    /**
+     * A read must choose its files in its turn, since those that are replaced are soon deleted. One that begins with an outsize
+     * row is made again once there is room for that.
+     */
+    <T> CompletableFuture<T> inTurn(Function<Turn, CompletableFuture<T>> read) {
         if (waitingReads == MOST_WAITING_READS) {
             return Futures.refused(ErrorCode.OVERLOADED, "Too many readers are waiting for this node's latest values.");
         }
         waitingReads++;
-        return reads.run(read).whenComplete((rows, error) -> waitingReads--);
-    }
-
-    CompletableFuture<SnapshotRows> read(Shard shard, SnapshotScan.Query query) {
-        int maxBytes = context.config().tuning().pageBytes();
-        ErasedKeys erased = shard.erased();
-        return scan(shard, query.endPartition(), scan -> scan.read(query, maxBytes, erased))
-                .thenCompose(found -> {
-                    found.pieces().forEach(piece -> rowsRead += piece.changes());
-                    return shards.paceHistory(found.pieces())
-                            .thenApply(due -> new SnapshotRows(found.pieces(), found.reached()));
-                });
+        return reads.run(() -> read.apply(new Turn(Limits.OUTSIZE_BYTES)))
+                .exceptionallyCompose(error -> Futures.cause(error) instanceof NeedsRoom
+                        ? outsizeReads.run(() -> read.apply(new Turn(Integer.MAX_VALUE)))
+                        : CompletableFuture.failedFuture(error))
+                .whenComplete((rows, error) -> waitingReads--);
     }
 
     /** Does a job for the reader of some partitions, on the worker whose turn it was when that reader came. */

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The memory that all of a node's mergers have for log entries that are larger than a shard's credit. A shard only
- * announces such an entry. It counts from before it is asked for until the reader has taken its page.
+ * announces such an entry. It counts from before it is asked for until the reader has taken its page. So does an outsize row of a snapshot.
  *
  * <p>A quarter of the memory may go to entries that are fetched ahead. The rest is for those that a merger needs next, for
  * which mergers take turns. These are given back without waiting for other entries, so each turn comes. But a slow reader's
@@ -54,7 +54,7 @@ final class LargeEntries {
     private final Room forAny = new Room(2);
     private final Room forLive = new Room(4);
 
-    /** What one merger holds. */
+    /** What one merger or snapshot holds. */
     final class Account {
         private final List<Held> held = new ArrayList<>(0);
         private final Runnable wake;
@@ -90,6 +90,18 @@ final class LargeEntries {
                     subscription.allow();
                 }
             }
+        }
+
+        /** Asks for room for a snapshot's next row. Without it, the account waits in line. */
+        boolean tryTake(long stamp, int bytes) {
+            if (!forAny.isTurnOf(this, bytes)) {
+                forAny.waiting.add(this);
+                return false;
+            }
+            held.add(new Held(stamp, bytes, forAny));
+            forAny.taken += bytes;
+            leaveQueue();
+            return true;
         }
 
         /** Gives back the entries up to a stamp. */

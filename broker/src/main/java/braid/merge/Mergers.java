@@ -72,7 +72,7 @@ public final class Mergers {
     public PageSource create(Feed feed, View view, Position after, long earliestAt, PageSource.Sink sink) {
         Lineage lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
         return lineage.isInSnapshot()
-                ? new SnapshotSource(context, handOffs, completeSnapshots, view, after, lineage, sink)
+                ? new SnapshotSource(context, handOffs, completeSnapshots, largeEntries, view, after, lineage, sink)
                 : new Merger(this, feed, view, after, earliestAt, sink);
     }
 

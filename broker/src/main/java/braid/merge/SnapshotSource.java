@@ -3,6 +3,7 @@ package braid.merge;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
 import braid.catalog.ProgressTable;
@@ -11,6 +12,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ChangeDates;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PartitionIds;
@@ -48,12 +50,17 @@ final class SnapshotSource implements PageSource {
     private final View view;
     private final long point;
     private final Sink sink;
+    private final LargeEntries.Account room;
     private final ArrayDeque<Range> unread = new ArrayDeque<>();
     private final Map<Integer, Integer> epochs = new HashMap<>();
     private List<String> prefixes = List.of();
     private Position position;
     private Lineage lineage;
     private long credit = WINDOW_BYTES;
+
+    /** The size of the next row, if its shard has only announced it. */
+    private int heldBack;
+
     private boolean asking = true;
     private @Nullable BraidException refusal;
     private boolean answered;
@@ -63,6 +70,7 @@ final class SnapshotSource implements PageSource {
             NodeContext context,
             HandOffIndexes handOffs,
             CompleteSnapshots complete,
+            LargeEntries largeEntries,
             View view,
             Position after,
             Lineage lineage,
@@ -75,6 +83,7 @@ final class SnapshotSource implements PageSource {
         this.position = after;
         this.lineage = lineage;
         this.sink = sink;
+        this.room = largeEntries.newAccount(() -> context.loop().execute(this::goOn));
     }
 
     @Override
@@ -105,6 +114,9 @@ final class SnapshotSource implements PageSource {
     @Override
     public void close() {
         closed = true;
+        if (!asking) {
+            room.clear();
+        }
     }
 
     /** The present catalog has the layout of the snapshot's stamp. So has any copy that knows of every fence in the stream's home up to there. */
@@ -168,11 +180,18 @@ final class SnapshotSource implements PageSource {
     }
 
     private void goOn() {
+        if (!asking && (closed || refusal != null)) {
+            room.clear();
+        }
         if (refusal != null && !asking) {
             failOnceDrained(refusal);
             return;
         }
         if (asking || closed || credit <= 0) {
+            return;
+        }
+        room.releaseThrough(point);
+        if (heldBack > 0 && !room.tryTake(point, heldBack)) {
             return;
         }
         asking = true;
@@ -182,10 +201,12 @@ final class SnapshotSource implements PageSource {
             return;
         }
         Position after = position.isBefore(point, range.from, 0) ? new Position(point, range.from, 0) : position;
+        int mostRowBytes = AdoptedVersion.in(context.catalog()) >= 9 ? Math.max(Limits.OUTSIZE_BYTES, heldBack) : 0;
         ReadSnapshot request =
-                new ReadSnapshot(range.shard, requireNonNull(epochs.get(range.shard)), after, range.end, prefixes);
+                new ReadSnapshot(range.shard, requireNonNull(epochs.get(range.shard)), after, range.end, prefixes, mostRowBytes);
         whenAnswered(context.leaders().call(request), rows -> {
             Position reached = rows.reached();
+            heldBack = rows.heldBack();
             if (reached == null) {
                 unread.remove();
             }

@@ -3,6 +3,7 @@ package braid.retention;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.DeletedRecords;
 import braid.catalog.RetentionRules;
+import braid.compaction.UnflushedTables;
 import braid.history.History;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
@@ -69,6 +70,7 @@ public final class Retention {
     private final SettingsCheck settingsCheck;
     private final GrowthForecast growth;
     private final TrimNotes notes;
+    private final UnflushedTables unflushed;
     private final UnsavedSizes unsaved;
     private final Map<Integer, TrimProposer> ledgers = new TreeMap<>();
 
@@ -87,6 +89,7 @@ public final class Retention {
         shards.serve(CountKept.class, KeptChanges::count);
         shards.serve(MeasureTable.class, KeptChanges::measure);
         this.notes = new TrimNotes(context, shards);
+        this.unflushed = new UnflushedTables(context.catalog(), shards);
         this.unsaved = new UnsavedSizes(context, shards);
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
@@ -348,6 +351,6 @@ public final class Retention {
     }
 
     private TrimProposer ledgerOf(Shard shard) {
-        return ledgers.computeIfAbsent(shard.id(), id -> new TrimProposer(context, settingsCheck, notes));
+        return ledgers.computeIfAbsent(shard.id(), id -> new TrimProposer(context, settingsCheck, notes, unflushed));
     }
 }

@@ -2,6 +2,7 @@ package braid.retention;
 
 import braid.catalog.RetentionRules;
 import braid.compaction.FlushedStamps;
+import braid.compaction.UnflushedTables;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
@@ -47,6 +48,7 @@ final class TrimProposer {
     private final NodeContext context;
     private final SettingsCheck settingsCheck;
     private final TrimNotes notes;
+    private final UnflushedTables unflushed;
     private final Map<Integer, Heard> heard = new TreeMap<>();
 
     private final StampAges ages = new StampAges();
@@ -76,7 +78,8 @@ final class TrimProposer {
 
     private AgreedAges agreed = AgreedAges.NONE;
 
-    TrimProposer(NodeContext context, SettingsCheck settingsCheck, TrimNotes notes) {
+    TrimProposer(NodeContext context, SettingsCheck settingsCheck, TrimNotes notes, UnflushedTables unflushed) {
+        this.unflushed = unflushed;
         this.notes = notes;
         this.context = context;
         this.settingsCheck = settingsCheck;
@@ -208,7 +211,7 @@ final class TrimProposer {
         if (pendingTrims.isEmpty() && trims.covers(through)) {
             return null;
         }
-        FlushedStamps flushed = new FlushedStamps(shard, context.catalog());
+        FlushedStamps flushed = unflushed.of(shard);
         pending(shard, flushed.partOf(through));
         pending(shard, through);
         return pendingTrims.stream()
@@ -286,6 +289,7 @@ final class TrimProposer {
                 context.loop()::fail);
     }
 
+    /** A trim cannot be undone, so this asks every table. */
     private boolean isCompacted(Shard shard, TableStamps through) {
         return new FlushedStamps(shard, context.catalog()).allow(through);
     }

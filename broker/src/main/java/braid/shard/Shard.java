@@ -694,6 +694,7 @@ public final class Shard implements StateMachine {
         sessions.limitReceipts();
         CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), blocks, endFile);
         blocks.clear();
+        shards.leading.onSealing(last.payload().length(), sealed);
         if (room.isAheadOfDisk()) {
             replica.pauseApplying(sealed);
         }
@@ -705,6 +706,8 @@ public final class Shard implements StateMachine {
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
         LoggedEras savedEras = eras;
+        long index = last.index(); // The steps below must not keep its payload.
+        long stamp = last.stamp();
         Function<Manifest, Saved> toSave = manifest -> new Saved(
                 manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEras.last(), savedEras.earlier());
         unlessReplaced(
@@ -713,7 +716,7 @@ public final class Shard implements StateMachine {
                         context.host().worker("checkpoint").submit(() -> Encoded.of(toSave.apply(manifest))),
                         encoded -> {
                             registers.moveInto(encoded.largeRegisters);
-                            checkpoint(last, manifest, encoded.state);
+                            checkpoint(index, stamp, manifest, encoded.state);
                         }));
     }
 
@@ -738,10 +741,10 @@ public final class Shard implements StateMachine {
         return Math.min(Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes, Math.max(checkpointBytes, share));
     }
 
-    private void checkpoint(Entry last, Manifest manifest, Bytes state) {
+    private void checkpoint(long index, long stamp, Manifest manifest, Bytes state) {
         checkpointBytes = state.length();
-        unlessReplaced(replica.checkpoint(last.index(), state), durable -> {
-            checkpointedStamp = last.stamp();
+        unlessReplaced(replica.checkpoint(index, state), durable -> {
+            checkpointedStamp = stamp;
             logs.onCheckpointed(manifest);
         });
     }

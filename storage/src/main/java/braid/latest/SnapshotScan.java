@@ -55,8 +55,9 @@ public final class SnapshotScan {
      * Some rows. Those of a snapshot all have the query's stamp, and those of a log are all of one partition.
      *
      * @param reached where the next read begins, or null if nothing is left
+     * @param heldBack the size of the row there, if it was too large for this read, and else 0
      */
-    public record Found(List<Piece> pieces, @Nullable Position reached) {}
+    public record Found(List<Piece> pieces, @Nullable Position reached, int heldBack) {}
 
     private record Paused(ResolvedRows rows, long atRead) {}
 
@@ -80,16 +81,17 @@ public final class SnapshotScan {
         this.mostHeldBytes = mostHeldBytes;
     }
 
-    /** Reads about so many bytes of changes, or throws {@link DamagedValuesException}. */
-    public Found read(Query query, int maxBytes, ErasedKeys erased) {
+    /** Reads about so many bytes of changes, and ends before a row above some size. It may throw {@link DamagedValuesException}. */
+    public Found read(Query query, int maxBytes, int mostRowBytes, ErasedKeys erased) {
         if (query.files.isEmpty()) {
-            return new Found(List.of(), null);
+            return new Found(List.of(), null, 0);
         }
         ResolvedRows rows = resume(query);
         List<Bytes> prefixes = query.prefixes.stream().map(Bytes::utf8).toList();
         long point = query.after.stamp();
-        long partition = 0;
-        long sequence = 0;
+        long partition = query.after.partition();
+        long sequence = query.after.sequence();
+        int heldBack = 0;
         List<Piece> pieces = new ArrayList<>();
         int indexBytes = Math.min(maxBytes, PIECE_BYTES) / 12;
         Piece.Builder piece = new Piece.Builder(indexBytes);
@@ -102,12 +104,17 @@ public final class SnapshotScan {
             if (isPastTheLog || (query.isOfLog && seen > 0 && row.partition != partition)) {
                 break;
             }
-            partition = row.partition;
-            sequence = row.sequence;
-            if (query.asOf < rows.until()
+            boolean isWanted = query.asOf < rows.until()
                     && row.stamp <= query.asOf
                     && (query.isOfLog || !row.isDelete)
-                    && hasPrefix(row, prefixes)) {
+                    && hasPrefix(row, prefixes);
+            if (isWanted && row.sectionsLength > mostRowBytes) {
+                heldBack = row.sectionsLength;
+                break;
+            }
+            partition = row.partition;
+            sequence = row.sequence;
+            if (isWanted) {
                 long stamp = query.isOfLog ? row.stamp : point;
                 if (row.isLarge()) {
                     synchronized (Rows.LARGE_TURN) {
@@ -128,11 +135,11 @@ public final class SnapshotScan {
             pieces.add(finish(piece));
         }
         if (isPastTheLog || !rows.hasRow()) {
-            return new Found(pieces, null);
+            return new Found(pieces, null, 0);
         }
         Position reached = new Position(point, partition, sequence);
         pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog, query.asOf), rows);
-        return new Found(pieces, reached);
+        return new Found(pieces, reached, heldBack);
     }
 
     /** Returns the sequence number of a partition's last row up to a stamp, or 0. It reads no values. */

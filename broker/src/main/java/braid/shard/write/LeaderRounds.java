@@ -6,6 +6,7 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
@@ -81,6 +82,14 @@ public final class LeaderRounds {
     void flushNow(Proposer proposer) {
         due.add(proposer);
         gather.flushSoon();
+    }
+
+    /** Says that any replica here has ended a window with an entry of some size. Outsize writes wait until history has it. */
+    public void onSealing(int entryBytes, CompletableFuture<?> sealed) {
+        if (entryBytes > Limits.OUTSIZE_BYTES) {
+            gate.addSealing(entryBytes);
+            var unused = sealed.whenComplete((durable, outdated) -> gate.addSealing(-entryBytes));
+        }
     }
 
     BatchValidator admission(Shard shard) {

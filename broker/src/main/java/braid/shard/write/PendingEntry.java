@@ -1,5 +1,7 @@
 package braid.shard.write;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.host.ComputePool;
 import braid.link.Link;
 import braid.model.BraidException;
@@ -120,6 +122,10 @@ public final class PendingEntry {
             int size = block.receipts().length() + 64;
             for (Piece piece : block.pieces()) {
                 size += piece.storedBytes() + 32;
+            }
+            for (Write write : fresh) { // An entry that outgrew its array would keep one of twice its size.
+                Registers.Put mark = write.mark;
+                size += mark == null ? 0 : mark.key().length() + requireNonNull(mark.value()).length() + 32;
             }
             ByteWriter out = new ByteWriter(size);
             Records.write(out, Command.class, block.withRoom(roomKib).withMostSessions(mostSessions));

@@ -65,6 +65,9 @@ final class WriteGate {
 
     private static final int LEAST_RETRY_MILLIS = 100;
 
+    /** A leader has a batch as it came, sorted, and in its entry. */
+    private static final int COPIES = 3;
+
     /** Who writes: a token, which is empty in a cluster without them, to a table. */
     record Source(String token, int table) {
         /** Asked for each batch. The methods that a record has by itself are slow without the optimising compiler. */
@@ -90,6 +93,9 @@ final class WriteGate {
         private long since;
 
         private boolean underWay;
+
+        /** What it has of the room for outsize batches. */
+        private long reserved;
 
         private Pass(Account account, long session, int bytes, long since) {
             this.since = since;
@@ -144,6 +150,8 @@ final class WriteGate {
     private final ArrayDeque<Pass> oldestFirst = new ArrayDeque<>();
     private long underWay;
     private long waiting;
+    private long outsizeReserved;
+    private long outsizeSealing;
 
     /** Counts bytes. Each batch that waits gets the turn at which it would be through if all accounts went side by side. */
     private long turn;
@@ -187,18 +195,15 @@ final class WriteGate {
         Account account = held != null ? held.account : accountOf(source);
         Pass pass = new Pass(account, session, bytes, now);
         if (account.queue.isEmpty() && (isLight(pass) || (backlogged.isEmpty() && hasRoom(account, now)))) {
+            reserveIfOutsize(pass);
             enter(pass, waiter, false, now);
             return;
         }
         long room = Math.min(HeapShare.WAITING_WRITES.of(heap), (long) MOST_UNITS * Limits.VALUE_BYTES);
         if (!FairShare.admits(account.waiting, room - waiting)) {
-            account.wasHeldBack = true;
-            // Writers that are refused together must not come back together.
-            throw new BraidException(
-                    ErrorCode.OVERLOADED,
-                    "This table's writers send more than the node can save.",
-                    loop.random().nextInt(LEAST_RETRY_MILLIS, 5 * LEAST_RETRY_MILLIS));
+            throw refusal(account, "This table's writers send more than the node can save.");
         }
+        reserveIfOutsize(pass);
         pass.turn = Math.max(turn, account.lastTurn) + bytes;
         account.lastTurn = pass.turn;
         if (account.queue.isEmpty()) {
@@ -218,15 +223,53 @@ final class WriteGate {
             window.onAnswered(pass.bytes, now - pass.since, slack + tickMicros.getAsLong(), waiting > 0);
         }
         release(pass);
+        unreserve(pass);
+    }
+
+    /** Counts an outsize entry of any replica here until history has it, and then with a negative amount. */
+    void addSealing(int bytes) {
+        outsizeSealing += bytes;
     }
 
     /** Takes away the waiters that are of no use any more. They never enter. */
     void withdraw(Predicate<Waiter> which) {
         for (Account account : backlogged) {
-            account.queue.removeIf(each -> which.test(each.waiter) && stopWaiting(each.pass));
+            account.queue.removeIf(each -> {
+                boolean goes = which.test(each.waiter);
+                if (goes) {
+                    stopWaiting(each.pass);
+                    unreserve(each.pass);
+                }
+                return goes;
+            });
         }
         backlogged.removeIf(account -> account.queue.isEmpty());
         admitSoon();
+    }
+
+    /** The windows let in one batch for each account, and forget a slow one. This counts until the answer, and one batch always fits. */
+    private void reserveIfOutsize(Pass pass) {
+        if (pass.bytes > Limits.OUTSIZE_BYTES) {
+            long room = HeapShare.OUTSIZE_WRITES.of(heap);
+            long bytes = (long) COPIES * pass.bytes;
+            if (outsizeSealing > room || (outsizeReserved > 0 && outsizeReserved + bytes > room)) {
+                throw refusal(pass.account, "The node has no memory for another large value just now.");
+            }
+            pass.reserved = bytes;
+            outsizeReserved += bytes;
+        }
+    }
+
+    private void unreserve(Pass pass) {
+        outsizeReserved -= pass.reserved;
+        pass.reserved = 0;
+    }
+
+    /** Writers that are refused together must not come back together. */
+    private BraidException refusal(Account account, String why) {
+        account.wasHeldBack = true;
+        return new BraidException(
+                ErrorCode.OVERLOADED, why, loop.random().nextInt(LEAST_RETRY_MILLIS, 5 * LEAST_RETRY_MILLIS));
     }
 
     private Account accountOf(Source source) {
@@ -306,13 +349,12 @@ final class WriteGate {
         return next;
     }
 
-    private boolean stopWaiting(Pass pass) {
+    private void stopWaiting(Pass pass) {
         pass.account.waiting -= pass.bytes;
         waiting -= pass.bytes;
         if (--requireNonNull(heldSessions.get(pass.session)).batches == 0) {
             heldSessions.remove(pass.session);
         }
-        return true;
     }
 
     private void sweep() {

@@ -31,9 +31,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import java.util.zip.GZIPInputStream;
@@ -92,6 +89,18 @@ final class LargeValues {
         }
     }
 
+    /** Writes values that do not compress, as fast as they are taken. */
+    void flood(int count) {
+        byte[] noise = new byte[Limits.NAMED_VALUE_BYTES];
+        new Random(count).nextBytes(noise);
+        try (NamedWriter writer = client.namedWriter(table + ".writer")) {
+            for (int n = 0; n < count; n++) {
+                write(writer, Bytes.of(noise), List.of());
+            }
+            client.await(writer.flush());
+        }
+    }
+
     /** Erases the first value, and waits until it has left all files. */
     void eraseOne() throws IOException, InterruptedException {
         Bytes key = Bytes.utf8(keyOf(0));
@@ -106,15 +115,8 @@ final class LargeValues {
 
     /** Runs readers all at once. */
     void assertGivenBy(List<Callable<List<String>>> readers) throws Exception {
-        ExecutorService threads = Executors.newCachedThreadPool();
-        try {
-            List<Future<List<String>>> results = threads.invokeAll(readers);
-            nodes.assertAllUp();
-            for (Future<List<String>> result : results) {
-                assertThat(result.get()).containsExactlyInAnyOrderElementsOf(written.values());
-            }
-        } finally {
-            threads.shutdownNow();
+        for (List<String> got : nodes.allAtOnce(readers)) {
+            assertThat(got).containsExactlyInAnyOrderElementsOf(written.values());
         }
     }
 

@@ -23,6 +23,10 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.compress.Compression;
@@ -153,6 +157,22 @@ abstract class SmallHeapFixture {
         assertNoInternalErrors();
         IntStream.range(0, cluster.size()).forEach(cluster::kill);
         restartDeadNodes();
+    }
+
+    /** Runs jobs side by side. A node that has ended is reported before what that did to them. */
+    <T> List<T> allAtOnce(List<Callable<T>> jobs) throws Exception {
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            List<Future<T>> outcomes = threads.invokeAll(jobs);
+            assertAllUp();
+            List<T> results = new ArrayList<>();
+            for (Future<T> outcome : outcomes) {
+                results.add(outcome.get());
+            }
+            return results;
+        } finally {
+            threads.shutdownNow();
+        }
     }
 
     /** Keeps a connection open until the test has ended, and the node has served others beside it. */

@@ -16,17 +16,16 @@ import org.junit.jupiter.api.Test;
 class ManyTablesTrimsTest extends Story {
     private static final int TABLES = 600;
 
+    /** Less than a look at one table's values allocates. */
+    private static final int BYTES_A_LOOK = 500;
+
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     @Test
     void trimsThatWaitForFlushesCostNoMoreAsTheyPileUp() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(4)), SMALL), 20, 1);
         createTables(cluster.operator.admin().keepingLatest());
-        network.intercept((from, to, envelope, wire) -> {
-            if (!envelope.message().getClass().getSimpleName().equals("CopyValueFile")) {
-                wire.accept(envelope, 0);
-            }
-        });
+        withholdValueFiles();
         writeFor(10);
         long early = allocatedBy(() -> writeFor(10));
         writeFor(40);
@@ -37,6 +36,32 @@ class ManyTablesTrimsTest extends Story {
                 .isZero();
         assertThat(late).isLessThan(early * 3 / 2);
         network.intercept(null);
+    }
+
+    @Test
+    void trimsThatWaitForAFlushCostNothingForIdleTables() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(4)), SMALL), 20, 1);
+        createTables(cluster.operator.admin().keepingLatest());
+        writeFor(1);
+        pass(20);
+        long idle = allocatedBy(() -> pass(20));
+        withholdValueFiles();
+        writeFor(2);
+        pass(20);
+
+        long waiting = allocatedBy(() -> pass(20));
+
+        assertThat(SimCluster.shardOn(node(0), 0).logs().history().hasEndedFiles()).isTrue();
+        assertThat(waiting - idle).as("idle: %d", idle).isLessThan(20L * TABLES * BYTES_A_LOOK);
+        network.intercept(null);
+    }
+
+    private void withholdValueFiles() {
+        network.intercept((from, to, envelope, wire) -> {
+            if (!envelope.message().getClass().getSimpleName().equals("CopyValueFile")) {
+                wire.accept(envelope, 0);
+            }
+        });
     }
 
     private void createTables(Admin admin) {
