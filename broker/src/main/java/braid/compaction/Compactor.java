@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader rewrites. A table's changes are flushed once their history file has ended, so that a trim seldom waits,
@@ -87,6 +88,7 @@ final class Compactor {
     /** The inputs of the merges that are under way. */
     private final Map<Job, List<ValueFile>> merging = new HashMap<>();
 
+    private @Nullable List<Integer> keptTables;
     private long drops;
     private boolean isStepDue;
 
@@ -103,11 +105,10 @@ final class Compactor {
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
 
         context.catalog().onChange(DroppedTables.KIND, all -> drops++);
-        context.catalog()
-                .onChange(
-                        Keeping.KIND,
-                        table -> seen.keySet()
-                                .forEach(shard -> due.add(new TableValues(shard, Integer.parseInt(table)))));
+        context.catalog().onChange(Keeping.KIND, table -> {
+            keptTables = null;
+            seen.keySet().forEach(shard -> due.add(new TableValues(shard, Integer.parseInt(table))));
+        });
         shards.observe(new Shards.Observer() {
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
@@ -192,9 +193,16 @@ final class Compactor {
                         ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS
                         : 0);
         if (!now.equals(seen.put(shard, now))) {
-            Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(context.catalog()).stream())
+            Stream.concat(TableValues.tablesIn(shard).stream(), keptTables().stream())
                     .forEach(table -> due.add(new TableValues(shard, table)));
         }
+    }
+
+    private List<Integer> keptTables() {
+        if (keptTables == null) {
+            keptTables = Keeping.tablesIn(context.catalog());
+        }
+        return keptTables;
     }
 
     private void review(TableValues values) {

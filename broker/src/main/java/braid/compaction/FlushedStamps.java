@@ -6,9 +6,11 @@ import braid.history.StoredFile;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.shard.Shard;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -23,25 +25,40 @@ public final class FlushedStamps {
     /** For each table with changes after those that its files have, how far those reach. */
     private final Map<Integer, Long> behind = new HashMap<>();
 
-    public FlushedStamps(Shard shard, Catalog catalog) {
+    /** The tables that were found to keep no values. */
+    private final BitSet unkept = new BitSet();
+
+    /** Knows no table yet. */
+    FlushedStamps(Shard shard, Catalog catalog) {
         this.shard = shard;
         this.catalog = catalog;
+    }
+
+    public static FlushedStamps ofAllTables(Shard shard, Catalog catalog) {
+        FlushedStamps flushed = new FlushedStamps(shard, catalog);
         Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
                 .distinct()
-                .forEach(this::review);
+                .forEach(flushed::review);
+        return flushed;
     }
 
     void review(int table) {
         TableValues values = new TableValues(shard, table);
-        if (values.areKept(catalog) && !values.reach(Long.MAX_VALUE)) {
+        unkept.set(table, !values.areKept(catalog));
+        if (!unkept.get(table) && !values.reach(Long.MAX_VALUE)) {
             behind.put(table, values.through());
         } else {
             behind.remove(table);
         }
     }
 
-    boolean isBehind(int table) {
-        return behind.containsKey(table);
+    Set<Integer> behind() {
+        return behind.keySet();
+    }
+
+    /** Returns whether a write to a table can make a difference. */
+    boolean mayFallBehind(int table) {
+        return !unkept.get(table) && !behind.containsKey(table);
     }
 
     public boolean allow(TableStamps trim) {

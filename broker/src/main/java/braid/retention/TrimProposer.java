@@ -212,6 +212,9 @@ final class TrimProposer {
             return null;
         }
         FlushedStamps flushed = unflushed.of(shard);
+        if (flushed == null) {
+            return null;
+        }
         pending(shard, flushed.partOf(through));
         pending(shard, through);
         return pendingTrims.stream()
@@ -291,7 +294,7 @@ final class TrimProposer {
 
     /** A trim cannot be undone, so this asks every table. */
     private boolean isCompacted(Shard shard, TableStamps through) {
-        return new FlushedStamps(shard, context.catalog()).allow(through);
+        return FlushedStamps.ofAllTables(shard, context.catalog()).allow(through);
     }
 
     /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */

@@ -121,7 +121,9 @@ final class RandomRequests {
     Request next() {
         String feed = "/v1/feeds/" + table;
         String write = "/v1/tables/" + table + "/changes";
-        return switch (random.nextInt(19)) {
+        return switch (random.nextInt(22)) {
+            case 19, 20 -> aboutAGroup();
+            case 21 -> aboutStreams();
             case 13 -> aboutATable();
             case 14, 15 -> aboutANamedWriter();
             case 16 -> aboutASource();
@@ -251,6 +253,29 @@ final class RandomRequests {
         };
     }
 
+    private Request aboutAGroup() {
+        String path = "/v1/groups/" + pick("g", "h");
+        String feed = '"' + pick(table, OTHER) + '"';
+        String start = '"' + (sometimes(2) ? cursor() : pick(STARTS)) + '"';
+        return switch (random.nextInt(5)) {
+            case 0 -> request("POST", path + "/declare", someOf("feed", feed, "start", sometimes(4) ? "\"client\"" : start));
+            case 1 -> request("POST", path + "/seek", someOf("to", start, "offset", pick(NUMBERS), "stream", pick(NUMBERS), "feed", feed, "preview", "true"));
+            case 2 -> request("DELETE", path + "/workers?worker=" + pick("0123456789abcdef", pick(NUMBERS)), "");
+            case 3 -> request("GET", pick(path, "/v1/groups", "/v1/overview"), "");
+            default -> request("POST", path + "/workers", someOf("feed", feed, "name", json(), "from", start, "session", '"' + pick(STARTS) + '"', "min_epoch", '"' + pick(NUMBERS) + '"'));
+        };
+    }
+
+    private Request aboutStreams() {
+        String path = "/v1/feeds/" + pick("f", OTHER);
+        return switch (random.nextInt(4)) {
+            case 0 -> request("POST", path + "/resize", someOf("streams", pick(NUMBERS), "preview", "true"));
+            case 1 -> request("POST", path + "/rebalance", object("window_seconds", pick("1", "0", "-1", "1e9")));
+            case 2 -> request("POST", "/v1/tables/" + OTHER + "/writers", "");
+            default -> request(pick("GET", "DELETE"), path, "");
+        };
+    }
+
     private Request aboutANamedWriter() {
         String name = pick("outbox", "outbox", "another");
         return switch (random.nextInt(6)) {
@@ -259,8 +284,8 @@ final class RandomRequests {
             default ->
                 request(
                         "POST",
-                        "/v1/tables/%s/changes?as=%s&epoch=%s&after=%s&state=%s"
-                                .formatted(table, name, pick(NUMBERS), pick(NUMBERS), pick(NUMBERS)),
+                        "/v1/tables/%s/changes?as=%s&epoch=%s&after=%s&state=%s%s"
+                                .formatted(table, name, pick(NUMBERS), pick(NUMBERS), pick(NUMBERS), pick("", "&ignore_table=" + OTHER)),
                         object("position", json(), "key", json(), "value", json()));
         };
     }
