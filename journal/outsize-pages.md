@@ -24,3 +24,27 @@ The first version passed both of the tester's scripts, and still ran out of memo
 history read neighbours in one call, and a piece of a few bytes kept 8 MiB alive in a merger that counted only the few.
 
 Not done: a reader that trickles keeps its turn for as long as it moves, so on the smallest heap one slow client delays other readers of such values at its node.
+
+## Writes and snapshots
+
+The aim was one pool for every outsize array of a node. It cannot be a single queue: a frontend waits for a merger, and that for a shard on another node, whose own merger may hold the room
+there. So each stage keeps its part of the `HeapShare` budget, and one unit always fits. What could be done is to make each stage's holding independent of the number of clients.
+
+| Stage | Reserved before it is taken | Values of 8 MiB on 256 MB |
+| --- | --- | --- |
+| [A leader's writes](bugs/writers-of-large-values-ended-nodes.md) | Yes, once the batch has arrived | 1, in three copies |
+| Entries that wait for history | New writes wait for them | 2, and those already under way |
+| [A shard's latest values](bugs/snapshots-took-large-rows-unreserved.md) | Yes | 1 being read, and 2 being flushed |
+| Mergers and snapshots | Yes | 1, and 1 that is live |
+| Frontends | Yes, once the page has arrived | 1, and its successor |
+| Unfinished frames, and pages that wait in a relay | No. They are counted as they come, and the oldest are dropped. | Their shares |
+| A follower that is behind | No. It holds back its leaders once its log is overdue. | Its share, and 1 for each replica |
+
+| Option | Verdict |
+| --- | --- |
+| Let outsize batches wait at the gate | Not built. Each would hold its frame, and a stuck one would hold up its table's small writes. |
+| Let a follower refuse outsize entries while it has others | Not built. Three nodes that each hold an uncommitted one would wait for each other, and a refused entry is sent again only after four ticks. |
+| A collector that moves large arrays, for small heaps | Not tried. |
+
+**This is still no proof that 256 MB suffice.** Such a value takes three regions in a row of 64, which are never moved, so in the worst layout only about ten fit. The stages' least parts add up to more than that.
+They were not seen to be full at once: with writers, snapshots, history, HTTP and Kafka readers together, full collections left at most 112 MB. With eight writers through three pauses and a kill they left 92.

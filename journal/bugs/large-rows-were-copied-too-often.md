@@ -10,4 +10,4 @@
 
 **Cost.** None that was measured.
 
-**Test.** `AllLimitsTest` then passed three runs of three in the same way, with at most 49 regions in use while large values were read. **That is a margin and no bound:** the mergers, the frontends and the snapshots each let one such value through, and nothing adds these up.
+**Test.** `AllLimitsTest` then passed three runs of three in the same way, with at most 49 regions in use while large values were read. **That is a margin and no bound:** the mergers, the frontends and the snapshots each let one such value through, and nothing adds these up. [The design](../outsize-pages.md#writes-and-snapshots) has what was bounded later.

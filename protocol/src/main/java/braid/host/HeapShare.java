@@ -51,7 +51,7 @@ public enum HeapShare {
     WAITING_WRITES(8, 256),
     WRITES_UNDER_WAY(4, 256),
     /** The copies that a leader makes of outsize batches. As much again may wait for history, on all replicas. */
-    OUTSIZE_WRITES(16, 512),
+    OUTSIZE_WRITES(16, 4096),
 
     /** The indexes of all replicas' open windows, those of their last durable ones, and their writers' receipts. */
     REPLICAS(16 / 3.0, 16 / 3.0),

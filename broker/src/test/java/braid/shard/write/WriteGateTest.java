@@ -67,6 +67,23 @@ class WriteGateTest {
     }
 
     @Test
+    void anOutsizeBatchKeepsItsRoomUntilItIsAnsweredHoweverSlowItIs() {
+        latencyMicros = 2_000_000;
+        send(FLOOD, 8 * MIB, wait -> {});
+        world.runFor(1_000_000);
+
+        assertRefusesOutsize();
+        send(HEALTHY, MIB, wait -> {});
+        world.runFor(3_000_000);
+        gate.addSealing(40 * MIB);
+        assertRefusesOutsize();
+        gate.addSealing(-40 * MIB);
+        send(HEALTHY, 8 * MIB, wait -> {});
+        world.runFor(1_000_000);
+        assertThat(written).containsEntry(HEALTHY, 9L * MIB);
+    }
+
+    @Test
     void aLongWayIsStillFilled() {
         latencyMicros = 200_000;
         keepSending(FLOOD, 40, MIB);
@@ -133,6 +150,10 @@ class WriteGateTest {
     }
 
     /** Starts writers that each send their next batch once the last is saved. */
+    private void assertRefusesOutsize() {
+        assertThatThrownBy(() -> send(HEALTHY, 8 * MIB, wait -> {})).hasMessageContaining("no memory for another large value");
+    }
+
     private void keepSending(Source source, int writers, int bytes) {
         for (int i = 0; i < writers; i++) {
             send(source, bytes, wait -> keepSending(source, 1, bytes));
