@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -119,6 +121,32 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
     /** A recovery of another shard is of one that had the stream earlier or later. */
     private static long keptBy(Recovery recovery, int shard) {
         return recovery.concerns(shard) ? recovery.keptIn(shard) : recovery.stamp();
+    }
+
+    /**
+     * Returns the bases that losses beyond its {@link LossMargin} have given to all of the feed's records. Each has the millisecond up to
+     * which no consumer was spared what it lacks now.
+     */
+    public NavigableMap<Long, Long> renumberings(Catalog catalog, Feed feed) {
+        NavigableMap<Long, Long> found = new TreeMap<>();
+        List<Schema.Forced> all = bases.isEmpty() || !feed.isPinned() ? List.of() : catalog.all(Schema.RECOVERY, "");
+        for (int era = 0; era < bases.size(); era++) {
+            Recovery own = recoveries.get(era);
+            long base = bases.get(era);
+            List<Schema.Forced> ofCommand = all.stream()
+                    .filter(each -> each.recovery().shift() == own.shift())
+                    .toList();
+            long from = ofCommand.stream()
+                    .filter(each -> each.recovery().shard() == own.shard())
+                    .mapToLong(Schema.Forced::lostFromMillis)
+                    .findFirst()
+                    .orElse(0);
+            ofCommand.stream()
+                    .flatMap(each -> each.margins().stream())
+                    .filter(margin -> margin.table() == feed.id() && from != 0 && margin.isExceeded(from, own.millis()))
+                    .forEach(margin -> found.merge(base, from + margin.millis(), Math::min));
+        }
+        return found;
     }
 
     /** Returns the base of the changes that are saved from now on. */
