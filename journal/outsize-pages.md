@@ -23,7 +23,7 @@ A page's size is known only once it has come, so what matters is what a reader h
 The first version passed both of the tester's scripts, and still ran out of memory in the new test. Those scripts had only large values. With small ones between them,
 history read neighbours in one call, and a piece of a few bytes kept 8 MiB alive in a merger that counted only the few.
 
-Not done: a reader that trickles keeps its turn for as long as it moves, so on the smallest heap one slow client delays other readers of such values at its node.
+A reader that trickles at first kept its turn for as long as it moved, which [held up live readers](bugs/slow-readers-of-large-values-held-up-live-ones.md).
 
 ## Writes and snapshots
 

@@ -205,6 +205,15 @@ public final class Page {
         return rawBytes() > Limits.OUTSIZE_BYTES;
     }
 
+    /** Returns the memory that a {@link PageReader} needs besides the page. */
+    public long expandedBytes() {
+        long bytes = 0;
+        for (Piece piece : pieces) {
+            bytes += Integer.toUnsignedLong(piece.expandedBytes());
+        }
+        return bytes;
+    }
+
     /** Returns the stamp of the oldest change, or {@link Stamps#NONE}. */
     public long firstStamp() {
         return pieces.isEmpty() ? Stamps.NONE : pieces.get(0).stamp();

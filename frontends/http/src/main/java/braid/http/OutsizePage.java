@@ -7,6 +7,7 @@ import braid.host.real.OutsizeRoom;
 import braid.json.ChangeWriter;
 import braid.json.StreamFinder;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.PageReader;
 import braid.model.Position;
 import braid.wire.Bytes;
@@ -18,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the JSON of an {@linkplain braid.model.Page#isOutsize outsize} page for one reader, in its turn, and as fast as its socket takes it.
  * One change can be 48 MiB of text, so it is first written with gaps for its strings, which are then filled slice by slice.
+ *
+ * <p>A slow socket gives its turn to those who wait, and goes on as any connection that holds memory: it may be evicted. So it does that only
+ * while the budget can spare its page, or slow readers would evict each other for ever. A live page has a room of its own, and always gives way.
  */
 final class OutsizePage {
     private static final int SLICE_BYTES = 48 << 10;
-    private static final long CHECK_MICROS = 1_000_000;
+    private static final long CHECK_MICROS = 200_000;
+    private static final long LIVE_MILLIS = 3_000;
 
     /** What belongs at a place in the outline. */
     private record Gap(int at, Bytes content, boolean isText) {}
@@ -33,6 +38,7 @@ final class OutsizePage {
     private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
     private @Nullable Scan change;
     private long movedAt;
+    private boolean hasGivenWay;
     private long leftOutBytes;
 
     /** The excerpt that is being written, with its gaps, and how much of that has been given. */
@@ -41,22 +47,38 @@ final class OutsizePage {
     private int given;
 
     /** {@code onStalled} must close it. */
-    OutsizePage(Site site, Batch batch, Runnable onTurn, Runnable onStalled) {
+    OutsizePage(Site site, Exchange exchange, Batch batch, boolean isLive, Runnable onStalled) {
         this.batch = batch;
         this.loop = site.loop;
         this.movedAt = loop.nowMicros();
-        this.turn = site.budget.outsize().ask(batch.page().rawBytes(), loop, onTurn);
+        OutsizeRoom room = isLive ? site.budget.outsizeForLive() : site.budget.outsize();
+        this.turn = room.ask(batch.page().rawBytes(), loop, exchange::resume);
         this.stallCheck = loop.every(CHECK_MICROS, () -> {
             if (!turn.hasCome()) {
                 movedAt = loop.nowMicros();
-            } else if (loop.nowMicros() - movedAt > OutsizeRoom.STALL_MICROS && turn.holdsUpOthers()) {
+            } else if (!turn.holdsUpOthers() || exchange.isWritable()) {
+                return;
+            } else if (isLive || site.budget.canSpare(batch.page().expandedBytes())) {
+                hasGivenWay = true;
+                exchange.resume(); // The pump counts it before the next holder can ask what is spare.
+                turn.close();
+            } else if (loop.nowMicros() - movedAt > OutsizeRoom.STALL_MICROS) {
                 onStalled.run();
             }
         });
     }
 
+    static boolean isLive(Batch batch, Dates dates, Loop loop) {
+        return loop.wallMicros() / 1000 - dates.millisOf(batch.page().pieces().get(0).stamp()) < LIVE_MILLIS;
+    }
+
     boolean hasItsTurn() {
-        return turn.hasCome();
+        return hasGivenWay || turn.hasCome();
+    }
+
+    /** Returns what it holds besides its page, and no turn stands for. */
+    long unreservedBytes() {
+        return hasGivenWay ? batch.page().expandedBytes() : 0;
     }
 
     /**

@@ -248,6 +248,7 @@ final class ResponsePump {
             held.onProgress();
         }
         held.set(answer.unsentBytes()
+                + (outsize == null ? 0 : outsize.unreservedBytes())
                 + (batch == null ? heldBack() : heldWith(batch.page().weight())));
         if (batch != null && !checking && !awaitsTurn() && exchange.isWritable()) {
             exchange.resume();
@@ -281,7 +282,7 @@ final class ResponsePump {
 
     /** What else a page's streams would send meanwhile could not be held. */
     private void onOutsize(Batch next) {
-        outsize = new OutsizePage(site, next, exchange::resume, () -> exchange.attempt(this::onEvicted));
+        outsize = new OutsizePage(site, exchange, next, OutsizePage.isLive(next, reader.dates(), loop), () -> exchange.attempt(this::onEvicted));
         if (query.isPage()) {
             hasLastBatch = true;
             reader.close();

@@ -68,6 +68,7 @@ public final class MemoryBudget {
     private final FairShare workByAccount;
     private final RetryLine retries;
     private final OutsizeRoom outsize;
+    private final OutsizeRoom outsizeForLive;
     private final AtomicLong evictions = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
@@ -182,6 +183,7 @@ public final class MemoryBudget {
         // Less than what a large write leaves to others, or those behind one would keep it out.
         this.retries = new RetryLine(() -> limit.getAsLong() / 10, nanoClock);
         this.outsize = new OutsizeRoom(() -> limit.getAsLong() / 2);
+        this.outsizeForLive = new OutsizeRoom(() -> limit.getAsLong() / 8);
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
     }
@@ -255,6 +257,16 @@ public final class MemoryBudget {
 
     public OutsizeRoom outsize() {
         return outsize;
+    }
+
+    /** Returns the room for pages that have just been written. A turn at it must be short, whatever its client does. */
+    public OutsizeRoom outsizeForLive() {
+        return outsizeForLive;
+    }
+
+    /** Returns whether connections can hold so much more for long, and leave a quarter for those that come and go. */
+    public boolean canSpare(long bytes) {
+        return used() + bytes <= limit() / 4 * 3;
     }
 
     public RetryLine retries() {

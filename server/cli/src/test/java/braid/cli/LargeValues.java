@@ -135,12 +135,16 @@ final class LargeValues {
 
     /** Follows the manual: it resumes from its last cursor after an answer that was cut or refused. */
     List<String> readOverHttp(String from, String format, boolean gzip) throws Exception {
+        return readOverHttp(table, from, format, gzip);
+    }
+
+    List<String> readOverHttp(String feed, String from, String format, boolean gzip) throws Exception {
         List<String> got = new ArrayList<>();
         String cursor = from;
         for (long end = deadline(); ; Thread.sleep(20)) {
             requireAlive(end);
             String path = "/v1/feeds/%s/changes?until_now=true&progress=true&format=%s&from=%s"
-                    .formatted(table, format, cursor);
+                    .formatted(feed, format, cursor);
             try (MappingIterator<JsonNode> answer = ask(request(path).GET(), gzip)) {
                 while (answer.hasNextValue()) {
                     JsonNode next = answer.nextValue();

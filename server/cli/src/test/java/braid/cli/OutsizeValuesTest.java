@@ -4,10 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
+import braid.client.NamedWriter;
 import braid.client.Start;
+import braid.model.Limits;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -63,6 +71,50 @@ final class OutsizeValuesTest extends SmallHeapFixture {
             assertThat(raw.socket.getInputStream().readNBytes(100_000)).hasSize(100_000);
         }
         values.assertGivenBy(List.of(() -> values.readOverHttp("earliest", "page", false)));
+    }
+
+    /** Zeros have the longest JSON, so each slow reader needs two minutes for its value. */
+    @Test
+    @Order(5)
+    void slowReadersHoldUpNoLiveOne() throws Exception {
+        patient.await(patient.admin().createTable("zeros", 1, "", 1));
+        patient.await(patient.admin().createTable("live", 1, "", 1));
+        List<RawSocket> slow = new ArrayList<>();
+        try (NamedWriter writer = patient.namedWriter("trickle")) {
+            writer.put("zeros", Bytes.utf8("old"), Bytes.of(new byte[Limits.NAMED_VALUE_BYTES]), Bytes.utf8("1"));
+            patient.await(writer.flush());
+            for (int reader = 0; reader < 8; reader++) {
+                slow.add(keep(connect(cluster.httpAddress(0))));
+                slow.get(reader).send("GET /v1/feeds/zeros/changes?format=lines HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(UTF_8));
+            }
+            long[] taken = new long[slow.size()];
+            while (Arrays.stream(taken).max().orElseThrow() < 2 << 20) {
+                trickle(slow, taken);
+            }
+            FutureTask<String> live = new FutureTask<>(() -> {
+                writer.put("live", Bytes.utf8("new"), Bytes.utf8("v".repeat(3 << 20)), Bytes.utf8("2"));
+                patient.await(writer.flush());
+                return values.readOverHttp("live", "earliest", "lines", false).get(0);
+            });
+            new Thread(live).start();
+
+            while (!live.isDone()) {
+                trickle(slow, taken);
+                assertThat(Arrays.stream(taken).max().orElseThrow())
+                        .as("what a slow reader has taken meanwhile")
+                        .isLessThan(5L * Limits.NAMED_VALUE_BYTES);
+            }
+            assertThat(live.get()).startsWith("new " + (3 << 20));
+        }
+    }
+
+    /** Takes 400 kB a second from each. */
+    private static void trickle(List<RawSocket> readers, long[] taken) throws IOException, InterruptedException {
+        for (int i = 0; i < readers.size(); i++) {
+            InputStream in = readers.get(i).socket.getInputStream();
+            taken[i] += in.readNBytes(Math.min(in.available(), 4_000)).length;
+        }
+        Thread.sleep(10);
     }
 
     @Test
