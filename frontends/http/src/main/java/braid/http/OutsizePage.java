@@ -56,14 +56,14 @@ final class OutsizePage {
         this.stallCheck = loop.every(CHECK_MICROS, () -> {
             if (!turn.hasCome()) {
                 movedAt = loop.nowMicros();
-            } else if (!turn.holdsUpOthers() || exchange.isWritable()) {
-                return;
-            } else if (isLive || site.budget.canSpare(batch.page().expandedBytes())) {
-                hasGivenWay = true;
-                exchange.resume(); // The pump counts it before the next holder can ask what is spare.
-                turn.close();
-            } else if (loop.nowMicros() - movedAt > OutsizeRoom.STALL_MICROS) {
-                onStalled.run();
+            } else if (turn.holdsUpOthers()) {
+                if (!exchange.isWritable() && (isLive || site.budget.canSpare(batch.page().expandedBytes()))) {
+                    hasGivenWay = true;
+                    exchange.resume();
+                    turn.close();
+                } else if (loop.nowMicros() - movedAt > OutsizeRoom.STALL_MICROS) {
+                    onStalled.run();
+                }
             }
         });
     }

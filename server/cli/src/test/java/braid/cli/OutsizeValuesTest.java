@@ -10,6 +10,7 @@ import braid.model.Limits;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,11 @@ final class OutsizeValuesTest extends SmallHeapFixture {
                 .servers(cluster.servers())
                 .timeout(Duration.ofMinutes(3))
                 .build();
+        patient.await(patient.admin().createTable("zeros", 1, "", 1));
+        try (NamedWriter writer = patient.namedWriter("zeros")) {
+            writer.put("zeros", Bytes.utf8("old"), Bytes.of(new byte[Limits.NAMED_VALUE_BYTES]), Bytes.utf8("1"));
+            patient.await(writer.flush());
+        }
         values = new LargeValues(this, patient, "large", 32);
         values.write(24);
     }
@@ -77,12 +83,9 @@ final class OutsizeValuesTest extends SmallHeapFixture {
     @Test
     @Order(5)
     void slowReadersHoldUpNoLiveOne() throws Exception {
-        patient.await(patient.admin().createTable("zeros", 1, "", 1));
         patient.await(patient.admin().createTable("live", 1, "", 1));
         List<RawSocket> slow = new ArrayList<>();
-        try (NamedWriter writer = patient.namedWriter("trickle")) {
-            writer.put("zeros", Bytes.utf8("old"), Bytes.of(new byte[Limits.NAMED_VALUE_BYTES]), Bytes.utf8("1"));
-            patient.await(writer.flush());
+        try (NamedWriter writer = patient.namedWriter("live")) {
             for (int reader = 0; reader < 8; reader++) {
                 slow.add(keep(connect(cluster.httpAddress(0))));
                 slow.get(reader).send("GET /v1/feeds/zeros/changes?format=lines HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(UTF_8));
@@ -92,7 +95,7 @@ final class OutsizeValuesTest extends SmallHeapFixture {
                 trickle(slow, taken);
             }
             FutureTask<String> live = new FutureTask<>(() -> {
-                writer.put("live", Bytes.utf8("new"), Bytes.utf8("v".repeat(3 << 20)), Bytes.utf8("2"));
+                writer.put("live", Bytes.utf8("new"), Bytes.utf8("v".repeat(3 << 20)), Bytes.utf8("1"));
                 patient.await(writer.flush());
                 return values.readOverHttp("live", "earliest", "lines", false).get(0);
             });
@@ -112,7 +115,11 @@ final class OutsizeValuesTest extends SmallHeapFixture {
     private static void trickle(List<RawSocket> readers, long[] taken) throws IOException, InterruptedException {
         for (int i = 0; i < readers.size(); i++) {
             InputStream in = readers.get(i).socket.getInputStream();
-            taken[i] += in.readNBytes(Math.min(in.available(), 4_000)).length;
+            try {
+                taken[i] += in.readNBytes(Math.min(in.available(), 4_000)).length;
+            } catch (SocketException evicted) {
+                // The others go on.
+            }
         }
         Thread.sleep(10);
     }
