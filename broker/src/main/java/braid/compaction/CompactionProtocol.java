@@ -56,8 +56,13 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * @param mostRowBytes the largest row for which the asker has room, or 0 for any
      */
     @Tag(1486)
-    public record ReadSnapshot(int shard, int epoch, Position after, long endPartition, List<String> prefixes, @Since(9) int mostRowBytes)
-            implements ToShard<SnapshotRows> {}
+    public record ReadSnapshot(
+            int shard,
+            int epoch,
+            Position after,
+            long endPartition,
+            List<String> prefixes,
+            @Since(9) int mostRowBytes) implements ToShard<SnapshotRows> {}
 
     /**
      * Rows, and where the next read begins unless nothing is left.
@@ -65,7 +70,10 @@ public final class CompactionProtocol implements Vocabulary.Protocol {
      * @param heldBack the size of the row there, if the asker had no room for it, and else 0
      */
     @Tag(1487)
-    public record SnapshotRows(List<Piece> pieces, @Nullable Position reached, @Since(9) int heldBack) implements Message {}
+    public record SnapshotRows(
+            List<Piece> pieces,
+            @Nullable Position reached,
+            @Since(9) int heldBack) implements Message {}
 
     /** Asks whether a key that starts with some text has a value now. The shard must have closed a stamp. It reserves no snapshot. */
     @Since(9)

@@ -179,7 +179,12 @@ final class ValueHandover {
                 if (bounds[i] <= after.partition() && after.partition() < bounds[i + 1]) {
                     long end = Math.min(bounds[i + 1], request.endPartition());
                     return leaders.call(new ReadSnapshot(
-                                    next.shard(), Lineage.UNKNOWN_EPOCH, after, end, request.prefixes(), request.mostRowBytes()))
+                                    next.shard(),
+                                    Lineage.UNKNOWN_EPOCH,
+                                    after,
+                                    end,
+                                    request.prefixes(),
+                                    request.mostRowBytes()))
                             .thenApply(rows -> rows.reached() != null || end == request.endPartition()
                                     ? rows
                                     : new SnapshotRows(rows.pieces(), new Position(after.stamp(), end, 0), 0));

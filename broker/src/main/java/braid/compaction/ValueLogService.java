@@ -97,7 +97,10 @@ final class ValueLogService {
 
     /** A trim waits for the values, so only a shard that is still taking over from others, or has lost files, lacks any. */
     private <T> CompletableFuture<T> withValues(
-            Shard shard, long partition, long through, BiFunction<TableValues, ValueReader.Turn, CompletableFuture<T>> read) {
+            Shard shard,
+            long partition,
+            long through,
+            BiFunction<TableValues, ValueReader.Turn, CompletableFuture<T>> read) {
         TableValues values = new TableValues(shard, PartitionIds.table(partition));
         requireServing(values);
         return reader.awaitFlush(values, through)

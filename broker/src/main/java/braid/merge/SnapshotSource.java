@@ -202,8 +202,8 @@ final class SnapshotSource implements PageSource {
         }
         Position after = position.isBefore(point, range.from, 0) ? new Position(point, range.from, 0) : position;
         int mostRowBytes = AdoptedVersion.in(context.catalog()) >= 9 ? Math.max(Limits.OUTSIZE_BYTES, heldBack) : 0;
-        ReadSnapshot request =
-                new ReadSnapshot(range.shard, requireNonNull(epochs.get(range.shard)), after, range.end, prefixes, mostRowBytes);
+        ReadSnapshot request = new ReadSnapshot(
+                range.shard, requireNonNull(epochs.get(range.shard)), after, range.end, prefixes, mostRowBytes);
         whenAnswered(context.leaders().call(request), rows -> {
             Position reached = rows.reached();
             heldBack = rows.heldBack();

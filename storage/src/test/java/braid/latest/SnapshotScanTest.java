@@ -138,7 +138,8 @@ final class SnapshotScanTest {
         SnapshotScan scan = new SnapshotScan(disk, keys, () -> 0);
         for (int sequence = 0; sequence < 2_199; sequence += 7) {
             SnapshotScan.Query query = new SnapshotScan.Query(files, new Position(1, 0, sequence), 1, List.of());
-            assertThat(scan.read(query, 1, Integer.MAX_VALUE, ErasedKeys.NONE).reached()).isEqualTo(new Position(1, 0, sequence + 1));
+            assertThat(scan.read(query, 1, Integer.MAX_VALUE, ErasedKeys.NONE).reached())
+                    .isEqualTo(new Position(1, 0, sequence + 1));
         }
     }
 
@@ -153,10 +154,18 @@ final class SnapshotScanTest {
             flush();
         }
         SnapshotScan scan = new SnapshotScan(disk, keys, () -> 1 << 20);
-        scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1), 1, List.of()), 1, Integer.MAX_VALUE, ErasedKeys.NONE);
+        scan.read(
+                new SnapshotScan.Query(files, new Position(2, 0, 1), 1, List.of()),
+                1,
+                Integer.MAX_VALUE,
+                ErasedKeys.NONE);
         long before = disk.bytesRead();
 
-        scan.read(new SnapshotScan.Query(files, new Position(2, 0, 1_000), 1, List.of()), 1, Integer.MAX_VALUE, ErasedKeys.NONE);
+        scan.read(
+                new SnapshotScan.Query(files, new Position(2, 0, 1_000), 1, List.of()),
+                1,
+                Integer.MAX_VALUE,
+                ErasedKeys.NONE);
 
         assertThat(disk.bytesRead() - before).isLessThan(files.get(1).bytes() / 4);
     }
@@ -247,7 +256,10 @@ final class SnapshotScanTest {
         ChangeFormat change = new ChangeFormat();
         for (Position at = after; at != null; ) {
             SnapshotScan.Found found = scan.read(
-                    new SnapshotScan.Query(files, at, PartitionIds.END, List.of()), bytesARead, Integer.MAX_VALUE, ErasedKeys.NONE);
+                    new SnapshotScan.Query(files, at, PartitionIds.END, List.of()),
+                    bytesARead,
+                    Integer.MAX_VALUE,
+                    ErasedKeys.NONE);
             for (Run run : Piece.runsOf(found.pieces())) {
                 change.read(run.changes().reader());
                 rows.add(new Put(

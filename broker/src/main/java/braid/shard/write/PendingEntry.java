@@ -125,7 +125,9 @@ public final class PendingEntry {
             }
             for (Write write : fresh) { // An entry that outgrew its array would keep one of twice its size.
                 Registers.Put mark = write.mark;
-                size += mark == null ? 0 : mark.key().length() + requireNonNull(mark.value()).length() + 32;
+                size += mark == null
+                        ? 0
+                        : mark.key().length() + requireNonNull(mark.value()).length() + 32;
             }
             ByteWriter out = new ByteWriter(size);
             Records.write(out, Command.class, block.withRoom(roomKib).withMostSessions(mostSessions));

@@ -166,7 +166,8 @@ class WriteGateTest {
 
     /** Starts writers that each send their next batch once the last is saved. */
     private void assertRefusesOutsize() {
-        assertThatThrownBy(() -> send(HEALTHY, 8 * MIB, wait -> {})).hasMessageContaining("no memory for another large value");
+        assertThatThrownBy(() -> send(HEALTHY, 8 * MIB, wait -> {}))
+                .hasMessageContaining("no memory for another large value");
     }
 
     private void keepSending(Source source, int writers, int bytes) {

@@ -57,7 +57,8 @@ final class OutsizePage {
             if (!turn.hasCome()) {
                 movedAt = loop.nowMicros();
             } else if (turn.holdsUpOthers()) {
-                if (!exchange.isWritable() && (isLive || site.budget.canSpare(batch.page().expandedBytes()))) {
+                if (!exchange.isWritable()
+                        && (isLive || site.budget.canSpare(batch.page().expandedBytes()))) {
                     hasGivenWay = true;
                     exchange.resume();
                     turn.close();
@@ -69,7 +70,9 @@ final class OutsizePage {
     }
 
     static boolean isLive(Batch batch, Dates dates, Loop loop) {
-        return loop.wallMicros() / 1000 - dates.millisOf(batch.page().pieces().get(0).stamp()) < LIVE_MILLIS;
+        return loop.wallMicros() / 1000
+                        - dates.millisOf(batch.page().pieces().get(0).stamp())
+                < LIVE_MILLIS;
     }
 
     boolean hasItsTurn() {

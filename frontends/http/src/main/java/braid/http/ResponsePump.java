@@ -282,7 +282,12 @@ final class ResponsePump {
 
     /** What else a page's streams would send meanwhile could not be held. */
     private void onOutsize(Batch next) {
-        outsize = new OutsizePage(site, exchange, next, OutsizePage.isLive(next, reader.dates(), loop), () -> exchange.attempt(this::onEvicted));
+        outsize = new OutsizePage(
+                site,
+                exchange,
+                next,
+                OutsizePage.isLive(next, reader.dates(), loop),
+                () -> exchange.attempt(this::onEvicted));
         if (query.isPage()) {
             hasLastBatch = true;
             reader.close();

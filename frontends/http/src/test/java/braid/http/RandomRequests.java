@@ -258,11 +258,40 @@ final class RandomRequests {
         String feed = '"' + pick(table, OTHER) + '"';
         String start = '"' + (sometimes(2) ? cursor() : pick(STARTS)) + '"';
         return switch (random.nextInt(5)) {
-            case 0 -> request("POST", path + "/declare", someOf("feed", feed, "start", sometimes(4) ? "\"client\"" : start));
-            case 1 -> request("POST", path + "/seek", someOf("to", start, "offset", pick(NUMBERS), "stream", pick(NUMBERS), "feed", feed, "preview", "true"));
+            case 0 ->
+                request("POST", path + "/declare", someOf("feed", feed, "start", sometimes(4) ? "\"client\"" : start));
+            case 1 ->
+                request(
+                        "POST",
+                        path + "/seek",
+                        someOf(
+                                "to",
+                                start,
+                                "offset",
+                                pick(NUMBERS),
+                                "stream",
+                                pick(NUMBERS),
+                                "feed",
+                                feed,
+                                "preview",
+                                "true"));
             case 2 -> request("DELETE", path + "/workers?worker=" + pick("0123456789abcdef", pick(NUMBERS)), "");
             case 3 -> request("GET", pick(path, "/v1/groups", "/v1/overview"), "");
-            default -> request("POST", path + "/workers", someOf("feed", feed, "name", json(), "from", start, "session", '"' + pick(STARTS) + '"', "min_epoch", '"' + pick(NUMBERS) + '"'));
+            default ->
+                request(
+                        "POST",
+                        path + "/workers",
+                        someOf(
+                                "feed",
+                                feed,
+                                "name",
+                                json(),
+                                "from",
+                                start,
+                                "session",
+                                '"' + pick(STARTS) + '"',
+                                "min_epoch",
+                                '"' + pick(NUMBERS) + '"'));
         };
     }
 
@@ -285,7 +314,13 @@ final class RandomRequests {
                 request(
                         "POST",
                         "/v1/tables/%s/changes?as=%s&epoch=%s&after=%s&state=%s%s"
-                                .formatted(table, name, pick(NUMBERS), pick(NUMBERS), pick(NUMBERS), pick("", "&ignore_table=" + OTHER)),
+                                .formatted(
+                                        table,
+                                        name,
+                                        pick(NUMBERS),
+                                        pick(NUMBERS),
+                                        pick(NUMBERS),
+                                        pick("", "&ignore_table=" + OTHER)),
                         object("position", json(), "key", json(), "value", json()));
         };
     }

@@ -88,7 +88,9 @@ final class OutsizeValuesTest extends SmallHeapFixture {
         try (NamedWriter writer = patient.namedWriter("live")) {
             for (int reader = 0; reader < 8; reader++) {
                 slow.add(keep(connect(cluster.httpAddress(0))));
-                slow.get(reader).send("GET /v1/feeds/zeros/changes?format=lines HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(UTF_8));
+                slow.get(reader)
+                        .send("GET /v1/feeds/zeros/changes?format=lines HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+                                .getBytes(UTF_8));
             }
             long[] taken = new long[slow.size()];
             while (Arrays.stream(taken).max().orElseThrow() < 2 << 20) {

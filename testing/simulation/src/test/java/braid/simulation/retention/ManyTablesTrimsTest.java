@@ -51,7 +51,8 @@ class ManyTablesTrimsTest extends Story {
 
         long waiting = allocatedBy(() -> pass(20));
 
-        assertThat(SimCluster.shardOn(node(0), 0).logs().history().hasEndedFiles()).isTrue();
+        assertThat(SimCluster.shardOn(node(0), 0).logs().history().hasEndedFiles())
+                .isTrue();
         assertThat(waiting - idle).as("idle: %d", idle).isLessThan(20L * TABLES * BYTES_A_LOOK);
         network.intercept(null);
     }
