@@ -108,7 +108,7 @@ final class ArchitectureTest {
     @Test
     void aNodeTakesTheTimeOnlyFromTheJudgeOfItsClock() {
         List<String> compareClocks = List.of("ClockJudge", "ClockSurvey", "StampClock", "Probe");
-        List<String> timeTheirWork = List.of("Loop", "TickClock", "RoundMeter", "PageEnd");
+        List<String> timeTheirWork = List.of("Loop", "TickClock", "RoundMeter", "PageEnd", "OutsizePage");
         List<String> onlyShowIt = List.of("PageDispatcher", "Subscriber", "Catalog", "Restores");
         List<String> seedACounter = List.of("RunningClock", "Replicas", "ProducerHandover");
         List<String> others = List.of("ProducerSequences", "Start", "Group");

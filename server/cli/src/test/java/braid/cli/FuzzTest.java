@@ -37,6 +37,7 @@ import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.Message;
 import braid.wire.Vocabulary;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -389,7 +390,14 @@ class FuzzTest extends SmallHeapFixture {
     /** Returns whether the node answered. */
     private boolean askKafka(int node, KafkaRequests requests, byte[] request, byte[] frame, boolean first)
             throws IOException {
-        try (RawSocket raw = kafka(node)) {
+        RawSocket connected;
+        try {
+            connected = kafka(node);
+        } catch (EOFException sentAway) {
+            assertAllUp(); // A node that was paused does that during a login.
+            return false;
+        }
+        try (RawSocket raw = connected) {
             boolean joins = ByteBuffer.wrap(request).getShort() == ApiKeys.JOIN_GROUP.id;
             raw.socket.setSoTimeout(first ? FIRST_PATIENCE_MILLIS : joins ? 4 * PATIENCE_MILLIS : PATIENCE_MILLIS);
             raw.send(frame);
