@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -89,7 +90,10 @@ final class SourceTruncationTest extends SourceFixture {
 
     @Test
     void aCheckpointPassesThemAndASuccessorDeletesTheRest() throws Exception {
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
         sql("truncate orders; alter table stock add note text");
+        var unused = braid.admin().sources().steer("shop", Steering.RESUME); // Its first marker follows at once.
         await("a checkpoint amid the deletes", () -> status().progress().count(TableState.COPYING) == 1);
         braid.await(braid.admin().sources().steer("shop", Steering.PAUSE));
         awaitState(SourceState.PAUSED);
@@ -112,18 +116,21 @@ final class SourceTruncationTest extends SourceFixture {
         sql("insert into events select generate_series(1, " + ROWS + ")");
         await("the rows", () -> read(EVENTS, Start.snapshot()).size() == ROWS);
 
+        String steadyWrites = """
+                do $$ begin for id in 0 .. 100000 loop
+                    insert into events values (-id); commit; perform pg_sleep(0.01);
+                    exit when exists (select from stock);
+                end loop; end $$""";
+        FutureTask<Void> writer = new FutureTask<>(() -> {
+            postgres.execute(steadyWrites);
+            return null;
+        });
+
         sql(removal);
-        try (Connection connection = postgres.connect();
-                Statement statement = connection.createStatement();
-                Reader reader = braid.reader(ReadOptions.feed(EVENTS).from(Start.earliest()))) {
-            Set<String> deleted = new HashSet<>();
-            for (int id = 0; deleted.size() < ROWS; id--) {
-                statement.execute("insert into events values (" + id + "); select pg_sleep(0.01)");
-                for (Batch batch; (batch = reader.poll()) != null; ) {
-                    batch.changes().stream().filter(Change::isDelete).forEach(row -> deleted.add(row.keyText()));
-                }
-            }
-        }
+        new Thread(writer).start();
+        await("the deletes", () -> changes(EVENTS).stream().filter(Change::isDelete).count() >= ROWS);
+        sql("insert into stock values (1)");
+        writer.get();
 
         awaitEqual("events");
         List<Change> changes = changes(EVENTS);

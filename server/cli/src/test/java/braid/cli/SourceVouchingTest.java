@@ -1,5 +1,11 @@
 package braid.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Batch;
+import java.time.Duration;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +48,35 @@ final class SourceVouchingTest extends SourceFixture {
         shell.run("feed", "resize", "team", "--streams", "2").failedWith(ErrorCode.INVALID_ARGUMENT, "has one stream");
         shell.run("feed", "create", "wide", "--tables", tables, "--streams", "2")
                 .failedWith(ErrorCode.INVALID_ARGUMENT, "has one stream");
+    }
+
+    @Test
+    void aGroupThatCatchesUpGetsNoProgressRecordBeforeTheUpdatesOfAHotRow() throws Exception {
+        int updates = 10_000;
+        sql("create table users (id int primary key, visits int); insert into users select generate_series(1, 40), 0");
+        add().succeeded();
+        catchUp("shop");
+        shell.run("feed", "create", "team", "--tables", USERS + ",shop.progress").succeeded();
+        sql("do $$ begin for i in 1.." + updates + " loop update users set visits = i where id = 1; end loop; end $$");
+        Instant committed = Instant.now();
+        catchUp("shop");
+
+        int visits = 0;
+        try (GroupWorker worker = braid.join(GroupOptions.of("team", "team").startingAt(Start.earliest()))) {
+            while (true) {
+                Batch batch = worker.poll(Duration.ofSeconds(1));
+                for (Change change : batch == null ? List.<Change>of() : batch.changes()) {
+                    JsonNode value = jsonOf(change);
+                    visits = Math.max(visits, value.at("/after/visits").asInt());
+                    if (value.has("except")
+                            && value.get("except").isEmpty()
+                            && Instant.parse(value.get("complete_through").asText()).isAfter(committed)) {
+                        assertThat(visits).isEqualTo(updates);
+                        return;
+                    }
+                }
+            }
+        }
     }
 
     @Test

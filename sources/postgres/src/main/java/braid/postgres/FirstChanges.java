@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import org.jspecify.annotations.Nullable;
 import braid.postgres.ChangeJson.Place;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -87,18 +88,13 @@ final class FirstChanges {
      */
     void send(List<Table> tables, long markerLsn, boolean isResumed) throws SQLException, InterruptedException {
         whole.clear();
-        try {
-            decode(tables, markerLsn);
-        } catch (SQLException e) {
-            if (database.connection().isClosed() || Thread.currentThread().isInterrupted()) {
-                throw e;
-            }
-            LOG.warn("The source {} cannot read the first changes of a new table: {}", source.name(), e.getMessage());
-            whole.clear();
+        Map<Table, Birth> births = new HashMap<>();
+        for (Table table : tables) {
+            Birth.of(table, database).ifPresent(birth -> births.put(table, birth));
         }
-        database.connection().setAutoCommit(true);
-        database.execute(
-                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = " + SPARE_SLOT);
+        if (!births.isEmpty()) {
+            decode(tables, births, markerLsn);
+        }
         output.skipTo(NOTICES_INDEX);
         for (Table table : tables) {
             Place suspension = output.nextPlace();
@@ -113,28 +109,18 @@ final class FirstChanges {
         }
     }
 
-    private void decode(List<Table> tables, long markerLsn) throws SQLException, InterruptedException {
-        Map<Table, Birth> births = new HashMap<>();
-        for (Table table : tables) {
-            Birth.of(table, database).ifPresent(birth -> births.put(table, birth));
-        }
-        if (births.isEmpty()) {
-            return;
-        }
-        String copy = "SELECT pg_copy_logical_replication_slot(?, " + SPARE_SLOT + ", true, 'test_decoding')";
-        database.row(copy, row -> true, source.slot());
-        database.connection().setAutoCommit(false);
-        database.execute(LIMIT);
+    private void decode(List<Table> tables, Map<Table, Birth> births, long markerLsn) throws SQLException, InterruptedException {
         List<Long> xids = births.values().stream()
                 .flatMap(birth -> Stream.of(birth.xid(), birth.schemaXid()))
                 .toList();
         Object ids = database.connection()
                 .createArrayOf("text", tables.stream().map(Table::id).toArray());
         String encoding = database.text().isRaw() ? "SQL_ASCII" : "UTF8";
-        try (PreparedStatement statement =
-                database.prepare(LINES, List.of(markerLsn, ids, Database.arrayOf(xids), encoding, encoding))) {
-            statement.setFetchSize(1);
-            try (ResultSet lines = statement.executeQuery()) {
+        database.connection().setAutoCommit(false);
+        try (PreparedStatement query =
+                        database.prepare(LINES, List.of(markerLsn, ids, Database.arrayOf(xids), encoding, encoding));
+                ResultSet lines = tryToRun(query)) {
+            if (lines != null) {
                 Map<Long, Long> commits = new HashMap<>();
                 boolean hasLine = lines.next();
                 for (; hasLine && lines.getString("name") == null; hasLine = lines.next()) {
@@ -145,6 +131,27 @@ final class FirstChanges {
                     passOnAll(lines);
                 }
             }
+        }
+        database.connection().rollback();
+        database.connection().setAutoCommit(true);
+        database.execute(
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = " + SPARE_SLOT);
+    }
+
+    /** Returns null if the server refuses. It decodes and sorts all before the first line, so any later failure is a passing one. */
+    private @Nullable ResultSet tryToRun(PreparedStatement query) throws SQLException {
+        try {
+            String copy = "SELECT pg_copy_logical_replication_slot(?, " + SPARE_SLOT + ", true, 'test_decoding')";
+            database.row(copy, row -> true, source.slot());
+            database.execute(LIMIT);
+            query.setFetchSize(1);
+            return query.executeQuery();
+        } catch (SQLException e) {
+            if (database.connection().isClosed()) {
+                throw e;
+            }
+            LOG.warn("The source {} cannot read the first changes of a new table: {}", source.name(), e.getMessage());
+            return null;
         }
     }
 

@@ -1,5 +1,6 @@
 package braid.postgres;
 
+import java.sql.DriverManager;
 import static braid.postgres.CapturedChange.Op.CREATE;
 import static braid.postgres.CapturedChange.Op.DEFINE;
 import static braid.postgres.CapturedChange.Op.DELETE;
@@ -118,6 +119,36 @@ final class FirstChangesTest extends SourceFixture {
 
         assertCopied(JOBS);
         assertThat(kinds()).endsWith(SUSPEND, DEFINE);
+    }
+
+    @Test
+    void aGapIsAnnouncedIfTheServerGivesUpTheDecoding() throws Exception {
+        postgres.execute("alter role app set work_mem = '1MB'; alter role app set temp_file_limit = '1MB'");
+        sql(OLD);
+        follow();
+
+        whileStopped(MAKE + "insert into jobs select generate_series(1, 50), repeat('x', 100000)");
+
+        assertCopied(JOBS);
+        assertThat(kinds()).containsExactly(SUSPEND, DEFINE);
+        assertThat(number("select count(*) from pg_replication_slots")).isOne();
+    }
+
+    @Test
+    void theyArriveFromADatabaseInAnotherEncoding() throws Exception {
+        postgres.execute("create database other owner app encoding 'WIN1252' template template0");
+        String url = "postgresql://app@127.0.0.1:" + postgres.port() + "/other";
+        source = new SourceConfig("shop", DatabaseUrl.parse(url), source.password(), List.of("public.*"));
+        try (Connection connection = DriverManager.getConnection(postgres.url().replace("/postgres?", "/other?"));
+                Statement statement = connection.createStatement()) {
+            statement.execute("set role app;" + OLD);
+            follow();
+            statement.execute("create table \"café, \"\"b\"\"\" (id text primary key); insert into \"café, \"\"b\"\"\" values ('5 €')");
+        }
+        String table = "public.\"café, \"\"b\"\"\"";
+        await("the definition", () -> !sink.changes(table, DEFINE).isEmpty());
+
+        assertThat(sink.changes(table, CREATE)).extracting(row -> row.after().get("id").asText()).containsExactly("5 €");
     }
 
     @Test
