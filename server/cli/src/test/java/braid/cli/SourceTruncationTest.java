@@ -1,6 +1,5 @@
 package braid.cli;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -12,13 +11,10 @@ import braid.local.ClusterPlan;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.Steering;
 import braid.protocol.SourceProtocol.TableState;
-import java.sql.Connection;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,7 +124,9 @@ final class SourceTruncationTest extends SourceFixture {
 
         sql(removal);
         new Thread(writer).start();
-        await("the deletes", () -> changes(EVENTS).stream().filter(Change::isDelete).count() >= ROWS);
+        await(
+                "the deletes",
+                () -> changes(EVENTS).stream().filter(Change::isDelete).count() >= ROWS);
         sql("insert into stock values (1)");
         writer.get();
 

@@ -1,22 +1,22 @@
 package braid.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import braid.client.GroupOptions;
-import braid.client.GroupWorker;
-import braid.client.Batch;
-import java.time.Duration;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.client.Batch;
 import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.model.ErrorCode;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.TableState;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +56,8 @@ final class SourceVouchingTest extends SourceFixture {
         sql("create table users (id int primary key, visits int); insert into users select generate_series(1, 40), 0");
         add().succeeded();
         catchUp("shop");
-        shell.run("feed", "create", "team", "--tables", USERS + ",shop.progress").succeeded();
+        shell.run("feed", "create", "team", "--tables", USERS + ",shop.progress")
+                .succeeded();
         sql("do $$ begin for i in 1.." + updates + " loop update users set visits = i where id = 1; end loop; end $$");
         Instant committed = Instant.now();
         catchUp("shop");
@@ -70,7 +71,8 @@ final class SourceVouchingTest extends SourceFixture {
                     visits = Math.max(visits, value.at("/after/visits").asInt());
                     if (value.has("except")
                             && value.get("except").isEmpty()
-                            && Instant.parse(value.get("complete_through").asText()).isAfter(committed)) {
+                            && Instant.parse(value.get("complete_through").asText())
+                                    .isAfter(committed)) {
                         assertThat(visits).isEqualTo(updates);
                         return;
                     }

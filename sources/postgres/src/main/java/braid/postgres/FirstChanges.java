@@ -1,6 +1,5 @@
 package braid.postgres;
 
-import org.jspecify.annotations.Nullable;
 import braid.postgres.ChangeJson.Place;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,7 +109,8 @@ final class FirstChanges {
         }
     }
 
-    private void decode(List<Table> tables, Map<Table, Birth> births, long markerLsn) throws SQLException, InterruptedException {
+    private void decode(List<Table> tables, Map<Table, Birth> births, long markerLsn)
+            throws SQLException, InterruptedException {
         List<Long> xids = births.values().stream()
                 .flatMap(birth -> Stream.of(birth.xid(), birth.schemaXid()))
                 .toList();

@@ -1,6 +1,5 @@
 package braid.postgres;
 
-import java.sql.DriverManager;
 import static braid.postgres.CapturedChange.Op.CREATE;
 import static braid.postgres.CapturedChange.Op.DEFINE;
 import static braid.postgres.CapturedChange.Op.DELETE;
@@ -12,6 +11,7 @@ import braid.postgres.CapturedChange.Op;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
@@ -143,12 +143,15 @@ final class FirstChangesTest extends SourceFixture {
                 Statement statement = connection.createStatement()) {
             statement.execute("set role app;" + OLD);
             follow();
-            statement.execute("create table \"café, \"\"b\"\"\" (id text primary key); insert into \"café, \"\"b\"\"\" values ('5 €')");
+            statement.execute(
+                    "create table \"café, \"\"b\"\"\" (id text primary key); insert into \"café, \"\"b\"\"\" values ('5 €')");
         }
         String table = "public.\"café, \"\"b\"\"\"";
         await("the definition", () -> !sink.changes(table, DEFINE).isEmpty());
 
-        assertThat(sink.changes(table, CREATE)).extracting(row -> row.after().get("id").asText()).containsExactly("5 €");
+        assertThat(sink.changes(table, CREATE))
+                .extracting(row -> row.after().get("id").asText())
+                .containsExactly("5 €");
     }
 
     @Test
