@@ -18,6 +18,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,11 +99,7 @@ final class PlacesTest {
     @Test
     void aStrangerThatTakesNoAnswersIsClosedInTime() throws Exception {
         start(true);
-        Socket stranger = connectWithTls(cluster.httpAddress(0));
-        for (int i = 0; i < 120; i++) {
-            send(stranger, "GET /v1/openapi.json HTTP/1.1\r\nHost: localhost");
-            Thread.sleep(20);
-        }
+        Socket stranger = connectAndLetAnswersPileUp();
 
         // Reading would free the node's answer, so only a write can show that it has hung up. These make no request.
         assertThatThrownBy(() -> {
@@ -112,6 +109,22 @@ final class PlacesTest {
                     }
                 })
                 .isInstanceOf(IOException.class);
+    }
+
+    /** A node that is slow with its first answers has too many requests waiting, and hangs up. Then this begins again. */
+    private Socket connectAndLetAnswersPileUp() throws Exception {
+        while (true) {
+            Socket stranger = connectWithTls(cluster.httpAddress(0));
+            try {
+                for (int i = 0; i < 120; i++) {
+                    send(stranger, "GET /v1/openapi.json HTTP/1.1\r\nHost: localhost");
+                    Thread.sleep(20);
+                }
+                return stranger;
+            } catch (SocketException hungUp) {
+                stranger.close();
+            }
+        }
     }
 
     private void start(boolean secure) {
