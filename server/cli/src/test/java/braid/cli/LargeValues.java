@@ -31,9 +31,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import java.util.zip.GZIPInputStream;
@@ -92,6 +89,18 @@ final class LargeValues {
         }
     }
 
+    /** Writes values that do not compress, as fast as they are taken. */
+    void flood(int count) {
+        byte[] noise = new byte[Limits.NAMED_VALUE_BYTES];
+        new Random(count).nextBytes(noise);
+        try (NamedWriter writer = client.namedWriter(table + ".writer")) {
+            for (int n = 0; n < count; n++) {
+                write(writer, Bytes.of(noise), List.of());
+            }
+            client.await(writer.flush());
+        }
+    }
+
     /** Erases the first value, and waits until it has left all files. */
     void eraseOne() throws IOException, InterruptedException {
         Bytes key = Bytes.utf8(keyOf(0));
@@ -106,15 +115,8 @@ final class LargeValues {
 
     /** Runs readers all at once. */
     void assertGivenBy(List<Callable<List<String>>> readers) throws Exception {
-        ExecutorService threads = Executors.newCachedThreadPool();
-        try {
-            List<Future<List<String>>> results = threads.invokeAll(readers);
-            nodes.assertAllUp();
-            for (Future<List<String>> result : results) {
-                assertThat(result.get()).containsExactlyInAnyOrderElementsOf(written.values());
-            }
-        } finally {
-            threads.shutdownNow();
+        for (List<String> got : nodes.allAtOnce(readers)) {
+            assertThat(got).containsExactlyInAnyOrderElementsOf(written.values());
         }
     }
 
@@ -133,12 +135,16 @@ final class LargeValues {
 
     /** Follows the manual: it resumes from its last cursor after an answer that was cut or refused. */
     List<String> readOverHttp(String from, String format, boolean gzip) throws Exception {
+        return readOverHttp(table, from, format, gzip);
+    }
+
+    List<String> readOverHttp(String feed, String from, String format, boolean gzip) throws Exception {
         List<String> got = new ArrayList<>();
         String cursor = from;
         for (long end = deadline(); ; Thread.sleep(20)) {
             requireAlive(end);
             String path = "/v1/feeds/%s/changes?until_now=true&progress=true&format=%s&from=%s"
-                    .formatted(table, format, cursor);
+                    .formatted(feed, format, cursor);
             try (MappingIterator<JsonNode> answer = ask(request(path).GET(), gzip)) {
                 while (answer.hasNextValue()) {
                     JsonNode next = answer.nextValue();

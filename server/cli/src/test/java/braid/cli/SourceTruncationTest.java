@@ -11,13 +11,10 @@ import braid.local.ClusterPlan;
 import braid.protocol.SourceProtocol.SourceState;
 import braid.protocol.SourceProtocol.Steering;
 import braid.protocol.SourceProtocol.TableState;
-import java.sql.Connection;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,7 +86,10 @@ final class SourceTruncationTest extends SourceFixture {
 
     @Test
     void aCheckpointPassesThemAndASuccessorDeletesTheRest() throws Exception {
+        shell.run("source", "pause", "shop").succeeded();
+        awaitState(SourceState.PAUSED);
         sql("truncate orders; alter table stock add note text");
+        var unused = braid.admin().sources().steer("shop", Steering.RESUME); // Its first marker follows at once.
         await("a checkpoint amid the deletes", () -> status().progress().count(TableState.COPYING) == 1);
         braid.await(braid.admin().sources().steer("shop", Steering.PAUSE));
         awaitState(SourceState.PAUSED);
@@ -112,18 +112,23 @@ final class SourceTruncationTest extends SourceFixture {
         sql("insert into events select generate_series(1, " + ROWS + ")");
         await("the rows", () -> read(EVENTS, Start.snapshot()).size() == ROWS);
 
+        String steadyWrites = """
+                do $$ begin for id in 0 .. 100000 loop
+                    insert into events values (-id); commit; perform pg_sleep(0.01);
+                    exit when exists (select from stock);
+                end loop; end $$""";
+        FutureTask<Void> writer = new FutureTask<>(() -> {
+            postgres.execute(steadyWrites);
+            return null;
+        });
+
         sql(removal);
-        try (Connection connection = postgres.connect();
-                Statement statement = connection.createStatement();
-                Reader reader = braid.reader(ReadOptions.feed(EVENTS).from(Start.earliest()))) {
-            Set<String> deleted = new HashSet<>();
-            for (int id = 0; deleted.size() < ROWS; id--) {
-                statement.execute("insert into events values (" + id + "); select pg_sleep(0.01)");
-                for (Batch batch; (batch = reader.poll()) != null; ) {
-                    batch.changes().stream().filter(Change::isDelete).forEach(row -> deleted.add(row.keyText()));
-                }
-            }
-        }
+        new Thread(writer).start();
+        await(
+                "the deletes",
+                () -> changes(EVENTS).stream().filter(Change::isDelete).count() >= ROWS);
+        sql("insert into stock values (1)");
+        writer.get();
 
         awaitEqual("events");
         List<Change> changes = changes(EVENTS);
