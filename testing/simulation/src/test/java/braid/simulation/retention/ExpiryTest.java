@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -104,6 +105,29 @@ class ExpiryTest extends Story {
 
     @ExpectedToFail
     void aChangeOfAPartitionThatHasLeftExpiresNoCursorThoughItIsTrimmedInHaste() {
+        Cursor cursor = trimInHasteWhatHasLeftStreamZero();
+
+        Throwable refusal = catchThrowable(
+                () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
+        assertThat(refusal)
+                .satisfiesAnyOf(
+                        none -> assertThat(none).isNull(),
+                        why -> assertThat(why).hasMessageContaining("retention has removed"));
+        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
+    }
+
+    @ExpectedToFail
+    void aReaderFromTheEarliestIsNotToldOfAChangeOfAPartitionThatHasLeftThoughItIsTrimmedInHaste() {
+        trimInHasteWhatHasLeftStreamZero();
+
+        try (Reader reader = world.await(
+                cluster.operator.openReader(ReadOptions.feed("changes").streams(0)))) {
+            assertThat(reader.trimmedThrough()).as(ExpectedToFail.SYMPTOM).isEmpty();
+        }
+    }
+
+    /** Returns that stream's cursor from before. */
+    private Cursor trimInHasteWhatHasLeftStreamZero() {
         cluster.createTable("other", 40, "");
         String leaver = keyOfStream(0);
         Cursor cursor = readToEnd(reader(0)).lastCursor();
@@ -119,14 +143,7 @@ class ExpiryTest extends Story {
         cluster.nodes.forEach(SimNode::restart);
         pass(15);
         awaitHealth();
-
-        Throwable refusal = catchThrowable(
-                () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
-        assertThat(refusal)
-                .satisfiesAnyOf(
-                        none -> assertThat(none).isNull(),
-                        why -> assertThat(why).hasMessageContaining("retention has removed"));
-        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
+        return cursor;
     }
 
     @ParameterizedTest
