@@ -104,7 +104,7 @@ class OneWrongClockTest extends Story {
     @ValueSource(booleans = {false, true})
     void aStartAtAPastTimeGivesAllThatASlowLeaderSavesLater(boolean askingThatLeader) {
         SimNode slow = startWithASlowLeader(UNCORRECTED_LAG, 15);
-        String cursor = pageFrom(now().minusMillis(100), askingThatLeader ? slow : followerOf(0))
+        String cursor = pageFrom(now().minusMillis(100), "100ms", askingThatLeader ? slow : followerOf(0))
                 .get("cursor")
                 .asText();
         save(keyIn(0));
@@ -190,10 +190,14 @@ class OneWrongClockTest extends Story {
     }
 
     private JsonNode pageFrom(Object start, SimNode node) {
+        return pageFrom(start, "1s", node);
+    }
+
+    private JsonNode pageFrom(Object start, String wait, SimNode node) {
         CompletableFuture<JsonNode> page = new CompletableFuture<>();
         new SimHttp(cluster, "reader")
                 .only(node)
-                .call("GET /v1/feeds/changes/changes?wait=1s&from=" + start, "", page::complete);
+                .call("GET /v1/feeds/changes/changes?wait=" + wait + "&from=" + start, "", page::complete);
         return world.await(page);
     }
 
