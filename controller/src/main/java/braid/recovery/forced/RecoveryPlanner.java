@@ -324,9 +324,12 @@ final class RecoveryPlanner {
 
     private static @Nullable OtherSurvivor otherSurvivor(
             ReplicaStatus best, List<Integer> others, Map<Integer, ReplicaStatus> found) {
+        // A disk that may have lost its last writes is no witness. A torn write counts as that only beside a lost disk.
+        boolean oneIsBlank = found.values().stream().anyMatch(ReplicaStatus::blank);
+        Predicate<ReplicaStatus> isSound = replica -> !replica.blank() && !(oneIsBlank && replica.doubtful());
         for (int node : others) {
             ReplicaStatus other = Objects.requireNonNull(found.get(node));
-            if (other.lastIndex() > 0 && best.members().isVoter(node)) {
+            if (other.lastIndex() > 0 && best.members().isVoter(node) && isSound.test(best) && isSound.test(other)) {
                 // A term has one log, and a later leader's has all that was committed before.
                 boolean agrees = other.lastTerm() == best.lastTerm() || other.commitIndex() == other.lastIndex();
                 return new OtherSurvivor(node, agrees, best.lastIndex() - other.lastIndex());

@@ -50,6 +50,10 @@ class TwoLostDisksTest {
             assertThat(cluster.status().available()).isFalse();
         }
 
+        assertThat(cluster.await(cluster.admin.previewRecovery()))
+                .as("a damaged journal is no second log")
+                .isNotEmpty()
+                .allMatch(step -> step.other() == null);
         assertARecoveryRecordsALoss();
         cluster.awaitStatus(ClusterStatus::healthy);
     }

@@ -111,7 +111,7 @@ final class RecoveryReport {
     }
 
     private static String risk(Story story, List<Recovered> steps, boolean applied) {
-        String missing = Words.nodes(story.missing);
+        String missing = story.missing.isEmpty() ? "the disks that have lost data" : Words.nodes(story.missing);
         String lost = applied ? "is lost" : "would be lost";
         if (story.other == NOBODY) {
             return "There is no second log that rules out a loss. Whatever was saved later, only on %s, %s."
