@@ -23,8 +23,13 @@ public record OwedRows(int table, String source, Bytes key, long ticket) {
     public static final Kind<OwedRows> KIND = new Kind<>("owed-rows/", OwedRows.class);
 
     /** Stands for a copy that no source will end. Another first copy replaces it, and so does declaring the table complete. */
-    public static OwedRows abandoned(int table) {
-        return new OwedRows(table, "", Bytes.EMPTY, 0);
+    public static OwedRows abandoned(int table, String bySource) {
+        return new OwedRows(table, "", Bytes.EMPTY, bySource.hashCode());
+    }
+
+    /** Returns the name of such a record, whichever source has left it. */
+    public static String nameOfAbandoned(int table) {
+        return abandoned(table, "").name();
     }
 
     public String name() {

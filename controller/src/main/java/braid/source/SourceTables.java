@@ -72,7 +72,7 @@ public final class SourceTables {
     private static void abandon(Draft draft, Catalog catalog, OwedRows rows) {
         draft.remove(OwedRows.KIND, rows.name());
         if (!rows.isOfOneRow() && catalog.feed(rows.table()) != null) {
-            OwedRows abandoned = OwedRows.abandoned(rows.table());
+            OwedRows abandoned = OwedRows.abandoned(rows.table(), rows.source());
             draft.put(OwedRows.KIND, abandoned.name(), abandoned);
         }
     }
@@ -123,7 +123,7 @@ public final class SourceTables {
                 .filter(rows -> rows.source().equals(source.name()) && !rows.isOfOneRow())
                 .forEach(rows -> abandon(draft, catalog, rows));
         note.notes().unfilled().stream()
-                .map(table -> OwedRows.abandoned(table).name())
+                .map(OwedRows::nameOfAbandoned)
                 .filter(name -> catalog.get(OwedRows.KIND, name) != null)
                 .forEach(name -> draft.remove(OwedRows.KIND, name));
         // A source that has yet to be repaired may have lost rows in the same tables.

@@ -171,7 +171,7 @@ final class KeepingEditor {
         return editor.order("the values of table '" + request.table() + "'", request.ticket(), draft -> {
             Keeping before = Keeping.of(catalog, tableOf(request).id());
             put(draft, before, change.apply(before));
-            String abandoned = OwedRows.abandoned(before.table()).name();
+            String abandoned = OwedRows.nameOfAbandoned(before.table());
             if (request.complete() && catalog.get(OwedRows.KIND, abandoned) != null) {
                 draft.remove(OwedRows.KIND, abandoned);
             }

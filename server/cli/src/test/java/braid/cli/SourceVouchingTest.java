@@ -1,5 +1,6 @@
 package braid.cli;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,8 +121,9 @@ final class SourceVouchingTest extends SourceFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCopyThatIsGivenUpHalfWayIsNoSnapshot(boolean isDropped) throws Exception {
+    @ValueSource(strings = {"copy again", "drop table", "declare complete"})
+    void aCopyThatIsGivenUpHalfWayIsNoSnapshot(String remedy) throws Exception {
+        boolean isDropped = !remedy.equals("declare complete");
         sql("create table stock (id int primary key)");
         add().succeeded();
         catchUp("shop");
@@ -142,7 +144,12 @@ final class SourceVouchingTest extends SourceFixture {
         }
 
         assertThatThrownBy(() -> read(USERS, Start.snapshot())).hasMessageContaining("would be incomplete: its source");
-        if (isDropped) {
+        if (remedy.equals("drop table")) {
+            sql("drop table users");
+            add().succeeded();
+            await("a snapshot", () -> catchThrowable(() -> read(USERS, Start.snapshot())) == null);
+            assertThat(read(USERS, Start.snapshot())).isEmpty();
+        } else if (isDropped) {
             add().succeeded();
             awaitEqual("users");
         } else {

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import java.util.function.Consumer;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.connector.StoredRows.Row;
@@ -37,7 +38,7 @@ final class Leftovers {
     private static final Set<ErrorCode> NO_SNAPSHOTS =
             Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND);
 
-    private record Look(StoredRows rows, CompletableFuture<Boolean> foundAny) {}
+    private record Look(StoredRows rows, boolean leavesNone, CompletableFuture<Boolean> foundAny) {}
 
     private final BraidClient client;
     private final NamedWriter writer;
@@ -86,8 +87,9 @@ final class Leftovers {
      *
      * @param savedLsn that of the last checkpoint which this run has saved, or 0. A successor looks in the database's log for each
      *     position beyond that, so only that of a change will do there.
+     * @param onEmptied gets each table that the source would follow if the database still had it
      */
-    boolean sweepSome(Checkpoint checkpoint, long savedLsn) throws InterruptedException {
+    boolean sweepSome(Checkpoint checkpoint, long savedLsn, Consumer<String> onEmptied) throws InterruptedException {
         Position at = OwnChanges.endOf(checkpoint.generation(), savedLsn);
         if (pending.isEmpty()
                 || savedLsn == 0
@@ -106,6 +108,9 @@ final class Leftovers {
                         .join()) {
                     sweep(look.rows, checkpoint, at);
                     wrote = true;
+                }
+                if (look.leavesNone) {
+                    onEmptied.accept(look.rows.target());
                 }
                 looks.remove(look.rows.target());
                 pending.remove(look.rows.target());
@@ -139,9 +144,14 @@ final class Leftovers {
                     : known.stream().anyMatch(table -> checkpoint.copies().containsKey(table.id()));
             if (!waits && !looks.containsKey(target)) {
                 StoredRows rows = leftIn(target, known, unselectedRoots, checkpoint.generation());
-                looks.put(target, new Look(rows, scout.lookFor(rows)));
+                looks.put(target, new Look(rows, !isNews && known.isEmpty() && isGone(target, unselectedRoots), scout.lookFor(rows)));
             }
         }
+    }
+
+    private boolean isGone(String target, Map<List<String>, List<String>> unselectedRoots) {
+        return selection.test(List.of(TableNames.rootIn(spec, target)))
+                && unselectedRoots.values().stream().noneMatch(root -> TableNames.ofRoot(spec, root).equals(target));
     }
 
     private StoredRows leftIn(

@@ -319,13 +319,19 @@ final class TableSink implements ChangeSink {
     /** They wait for the other deletes, which can be of the same rows. */
     private void sweepLeftovers(Checkpoint checkpoint) {
         try {
-            if (!deletions.arePending() && leftovers.sweepSome(checkpoint, savedLsn)) {
+            if (!deletions.arePending() && leftovers.sweepSome(checkpoint, savedLsn, this::onEmptied)) {
                 progress.onChange();
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
             throw new CompletionException(stopped); // The checkpoint would vouch for deletes that were not written.
         }
+    }
+
+    /** An earlier source of this name may have left half a copy there, of which nothing is missing now. */
+    private void onEmptied(String table) {
+        flush();
+        note(TableNotes.ofPaid(List.of(OwedRows.abandoned(idOf(table), spec.name())), List.of()));
     }
 
     private void note(TableNotes notes) {

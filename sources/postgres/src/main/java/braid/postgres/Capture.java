@@ -30,6 +30,7 @@ public final class Capture {
     private final SourceMemory memory;
     private final Backfills backfills = new Backfills();
     private final FetchSizes fetchSizes = new FetchSizes();
+    private final FirstChanges.Attempts attempts = new FirstChanges.Attempts();
     private volatile @Nullable String failure;
     private volatile long heldWalBytes;
 
@@ -145,8 +146,7 @@ public final class Capture {
                             sink,
                             handed,
                             checkpoints,
-                            backfills,
-                            memory)) {
+                            backfills, attempts, memory)) {
                 failure = null;
                 follow(session, watch);
             }

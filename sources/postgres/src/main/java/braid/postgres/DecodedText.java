@@ -1,5 +1,8 @@
 package braid.postgres;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Arrays;
 import braid.postgres.CapturedChange.Op;
 import java.util.BitSet;
 import java.util.List;
@@ -22,8 +25,12 @@ final class DecodedText {
     private final Table table;
     private final Layout layout;
     private final List<Column> columns;
+    private final Map<Integer, Layout> earlierLayouts = new HashMap<>();
     private String text = "";
     private int at;
+
+    /** How many of the layout's columns the last row had. */
+    private int printed;
 
     DecodedText(Table table, List<Column> columns) {
         this.table = table;
@@ -37,21 +44,21 @@ final class DecodedText {
         at = 0;
         RowImages images = null;
         if (skip("INSERT:")) {
-            images = new RowImages(Op.CREATE, null, row());
+            images = new RowImages(Op.CREATE, null, newRow());
         } else if (skip("DELETE:")) {
             images = new RowImages(Op.DELETE, oldRow(), null);
         } else if (skip("UPDATE: old-key:")) {
             Row before = oldRow();
-            images = skip(" new-tuple:") ? new RowImages(Op.UPDATE, before, row().completedFrom(before)) : null;
+            images = skip(" new-tuple:") ? new RowImages(Op.UPDATE, before, newRow().completedFrom(before)) : null;
         } else if (skip("UPDATE:")) {
-            images = new RowImages(Op.UPDATE, null, row());
+            images = new RowImages(Op.UPDATE, null, newRow());
         }
         return Optional.ofNullable(images).filter(found -> at == text.length() && found.hasValuesOf(table.key()));
     }
 
     /** An old row's nulls are not printed. So only another value shows that it is whole, and not just a key. */
     private Row oldRow() {
-        Row row = row();
+        Row row = row(true);
         BitSet others = new BitSet();
         others.set(0, layout.names().size());
         table.key().forEach(name -> others.clear(layout.names().indexOf(name)));
@@ -61,7 +68,19 @@ final class DecodedText {
         return row;
     }
 
-    private Row row() {
+    /** It ends before the columns that were added later. One without the whole key stays as it is, with nulls there. */
+    private Row newRow() {
+        Row row = row(false);
+        if (printed == layout.names().size() || !row.hasValuesOf(table.key())) {
+            return row;
+        }
+        Layout earlier = earlierLayouts.computeIfAbsent(
+                printed, count -> new Layout(layout.names().subList(0, count), layout.typeOids().subList(0, count)));
+        return new Row(earlier, Arrays.copyOf(row.values(), printed), row.absent());
+    }
+
+    private Row row(boolean lacksNulls) {
+        printed = 0;
         Row row = new Row(layout, new String[layout.names().size()], new BitSet());
         for (Column column : columns) {
             if (skip(column.label)) {
@@ -70,7 +89,10 @@ final class DecodedText {
                 if (column.place >= 0) {
                     row.values()[column.place] = value;
                     row.absent().set(column.place, unchanged);
+                    printed = column.place + 1;
                 }
+            } else if (!lacksNulls) {
+                break;
             }
         }
         return row;

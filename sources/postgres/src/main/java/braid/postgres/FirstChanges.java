@@ -32,7 +32,10 @@ final class FirstChanges {
     private static final int COPIES_OF_A_LINE = 8;
 
     /** All tables wait meanwhile. */
-    private static final String LIMIT = "SET LOCAL statement_timeout = '30s'";
+    private static final String LIMIT = """
+            SET LOCAL statement_timeout = '30s';
+            SELECT set_config(name, '0', true) FROM pg_settings
+            WHERE name IN ('transaction_timeout', 'idle_in_transaction_session_timeout')""";
 
     private static final String SPARE_SLOT = "('braidspare_' || pg_backend_pid())::name";
 
@@ -63,6 +66,21 @@ final class FirstChanges {
     /** A table whose changes have all been passed on so far, and where the commit that made it ends. */
     private record Whole(Table table, DecodedText parser, long bornLsn) {}
 
+    /** It outlives connections, since a server may end each one that reads these changes. */
+    static final class Attempts {
+        private static final int MOST = 3;
+
+        private long markerLsn;
+        private int count;
+
+        boolean mayBegin(long lsn) {
+            count = lsn == markerLsn ? count + 1 : 1;
+            markerLsn = lsn;
+            return count <= MOST;
+        }
+    }
+
+    private final Attempts attempts;
     private final Database database;
     private final SourceConfig source;
     private final RowOutput rows;
@@ -72,7 +90,8 @@ final class FirstChanges {
     private final Map<String, Whole> whole = new HashMap<>();
 
     /** Nothing else may use the connection during a call. */
-    FirstChanges(Database database, SourceConfig source, RowOutput rows, Budget memory) {
+    FirstChanges(Database database, SourceConfig source, RowOutput rows, Budget memory, Attempts attempts) {
+        this.attempts = attempts;
         this.database = database;
         this.source = source;
         this.rows = rows;
@@ -92,7 +111,7 @@ final class FirstChanges {
         for (Table table : tables) {
             Birth.of(table, database).ifPresent(birth -> births.put(table, birth));
         }
-        if (!births.isEmpty()) {
+        if (!births.isEmpty() && attempts.mayBegin(markerLsn)) {
             decode(tables, births, markerLsn);
         }
         output.skipTo(NOTICES_INDEX);

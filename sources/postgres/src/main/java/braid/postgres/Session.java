@@ -55,6 +55,7 @@ final class Session implements AutoCloseable {
             Handed handed,
             Checkpoints checkpoints,
             Backfills backfills,
+            FirstChanges.Attempts attempts,
             SourceMemory memory) {
         this.stream = stream;
         this.rounds = rounds;
@@ -74,7 +75,7 @@ final class Session implements AutoCloseable {
                 json,
                 copier,
                 new NewPartitions(catalog, source, checkpoints, continuity),
-                new FirstChanges(rounds.database(), source, rows, memory.messages()));
+                new FirstChanges(rounds.database(), source, rows, memory.messages(), attempts));
         live = new LiveChanges(output, rows, tables);
         hold = new SlotHold(stream, checkpoints);
     }

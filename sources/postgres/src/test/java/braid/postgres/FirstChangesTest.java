@@ -135,6 +135,29 @@ final class FirstChangesTest extends SourceFixture {
     }
 
     @Test
+    void aGapIsAnnouncedIfEveryAttemptEndsTheSession() throws Exception {
+        sql(OLD);
+        follow();
+        postgres.execute("revoke execute on function pg_drop_replication_slot from public");
+
+        whileStopped(MAKE + "insert into jobs values (1)");
+
+        assertCopied(JOBS);
+        assertThat(kinds()).endsWith(SUSPEND, DEFINE);
+    }
+
+    @Test
+    void aRowLacksAColumnThatWasAddedLater() throws Exception {
+        sql(OLD);
+        follow();
+
+        whileStopped(MAKE + "insert into jobs values (1)", "alter table jobs add seats int not null default 5");
+
+        assertCopied(JOBS);
+        assertThat(sink.changes(JOBS, CREATE).get(0).after()).hasToString("{\"id\":1,\"state\":null}");
+    }
+
+    @Test
     void theyArriveFromADatabaseInAnotherEncoding() throws Exception {
         postgres.execute("create database other owner app encoding 'WIN1252' template template0");
         String url = "postgresql://app@127.0.0.1:" + postgres.port() + "/other";
