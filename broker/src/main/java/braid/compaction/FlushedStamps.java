@@ -6,30 +6,59 @@ import braid.history.StoredFile;
 import braid.model.Stamps;
 import braid.model.TableStamps;
 import braid.shard.Shard;
-import java.util.List;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * How far a shard may trim at one moment and lose no latest value. Finding that out visits every table that keeps its values, so one
- * answer serves for many trims.
+ * How far a shard may trim at one moment and lose no latest value. Finding that out anew visits every table that keeps its values, so
+ * frequent questions go to {@link UnflushedTables}.
  */
 public final class FlushedStamps {
-    /** A table with changes after those that its files have. */
-    private record Behind(int table, long through) {}
-
     private final Shard shard;
-    private final List<Behind> behind;
+    private final Catalog catalog;
 
-    public FlushedStamps(Shard shard, Catalog catalog) {
+    /** For each table with changes after those that its files have, how far those reach. */
+    private final Map<Integer, Long> behind = new HashMap<>();
+
+    /** The tables that were found to keep no values. */
+    private final BitSet unkept = new BitSet();
+
+    /** Knows no table yet. */
+    FlushedStamps(Shard shard, Catalog catalog) {
         this.shard = shard;
-        this.behind = Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
+        this.catalog = catalog;
+    }
+
+    public static FlushedStamps ofAllTables(Shard shard, Catalog catalog) {
+        FlushedStamps flushed = new FlushedStamps(shard, catalog);
+        Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
                 .distinct()
-                .map(table -> new TableValues(shard, table))
-                .filter(values -> !values.reach(Long.MAX_VALUE) && values.areKept(catalog))
-                .map(values -> new Behind(values.table(), values.through()))
-                .toList();
+                .forEach(flushed::review);
+        return flushed;
+    }
+
+    void review(int table) {
+        TableValues values = new TableValues(shard, table);
+        unkept.set(table, !values.areKept(catalog));
+        if (!unkept.get(table) && !values.reach(Long.MAX_VALUE)) {
+            behind.put(table, values.through());
+        } else {
+            behind.remove(table);
+        }
+    }
+
+    Set<Integer> behind() {
+        return behind.keySet();
+    }
+
+    /** Returns whether a write to a table can make a difference. */
+    boolean mayFallBehind(int table) {
+        return !unkept.get(table) && !behind.containsKey(table);
     }
 
     public boolean allow(TableStamps trim) {
@@ -48,8 +77,8 @@ public final class FlushedStamps {
     }
 
     private LongStream blocking(TableStamps trim) {
-        return behind.stream()
-                .filter(each -> each.through < trim.of(each.table))
-                .mapToLong(Behind::through);
+        return behind.entrySet().stream()
+                .filter(each -> each.getValue() < trim.of(each.getKey()))
+                .mapToLong(Map.Entry::getValue);
     }
 }
