@@ -1,6 +1,5 @@
 package braid.connector;
 
-import java.util.function.Consumer;
 import braid.client.BraidClient;
 import braid.client.NamedWriter;
 import braid.connector.StoredRows.Row;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -144,14 +144,20 @@ final class Leftovers {
                     : known.stream().anyMatch(table -> checkpoint.copies().containsKey(table.id()));
             if (!waits && !looks.containsKey(target)) {
                 StoredRows rows = leftIn(target, known, unselectedRoots, checkpoint.generation());
-                looks.put(target, new Look(rows, !isNews && known.isEmpty() && isGone(target, unselectedRoots), scout.lookFor(rows)));
+                looks.put(
+                        target,
+                        new Look(
+                                rows,
+                                !isNews && known.isEmpty() && isGone(target, unselectedRoots),
+                                scout.lookFor(rows)));
             }
         }
     }
 
     private boolean isGone(String target, Map<List<String>, List<String>> unselectedRoots) {
         return selection.test(List.of(TableNames.rootIn(spec, target)))
-                && unselectedRoots.values().stream().noneMatch(root -> TableNames.ofRoot(spec, root).equals(target));
+                && unselectedRoots.values().stream()
+                        .noneMatch(root -> TableNames.ofRoot(spec, root).equals(target));
     }
 
     private StoredRows leftIn(

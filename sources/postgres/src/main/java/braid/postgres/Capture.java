@@ -146,7 +146,9 @@ public final class Capture {
                             sink,
                             handed,
                             checkpoints,
-                            backfills, attempts, memory)) {
+                            backfills,
+                            attempts,
+                            memory)) {
                 failure = null;
                 follow(session, watch);
             }

@@ -1,11 +1,11 @@
 package braid.postgres;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Arrays;
 import braid.postgres.CapturedChange.Op;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,9 @@ final class DecodedText {
             return row;
         }
         Layout earlier = earlierLayouts.computeIfAbsent(
-                printed, count -> new Layout(layout.names().subList(0, count), layout.typeOids().subList(0, count)));
+                printed,
+                count -> new Layout(
+                        layout.names().subList(0, count), layout.typeOids().subList(0, count)));
         return new Row(earlier, Arrays.copyOf(row.values(), printed), row.absent());
     }
 
