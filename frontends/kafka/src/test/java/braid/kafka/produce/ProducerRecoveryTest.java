@@ -26,8 +26,9 @@ class ProducerRecoveryTest {
             try (StockProducer java = Library.JAVA.open(cluster, "orders", true);
                     StockProducer librdkafka = Library.LIBRDKAFKA.open(cluster, "orders", true)) {
                 List<StockProducer> producers = List.of(java, librdkafka);
+                cluster.nodes.kill(2); // So node 0 has the first writes, which it may be alone to keep.
                 writeOneEach(producers);
-                NODES.forEach(cluster.nodes::kill);
+                List.of(0, 1).forEach(cluster.nodes::kill);
                 NODES.forEach(cluster.nodes::copyDisk);
                 NODES.forEach(cluster.nodes::start);
                 writeOneEach(producers);
