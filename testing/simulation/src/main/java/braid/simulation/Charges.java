@@ -6,7 +6,10 @@ import java.util.SplittableRandom;
 
 /** Decides what the machines of a seeded run pay for their work. It takes nothing from the run's own random numbers. */
 final class Charges {
-    /** Unless it is true, work is free. */
+    /**
+     * Unless it is true, work is free. Charged runs have overload, but are slower and give a seed another course. Turn it on after a
+     * change to doubts, routes or ticks. See journal/priced-simulation.md.
+     */
     static final String PROPERTY = "braid.charged";
 
     private static final int[] FACTORS_OF_A_RUN = {1, 3, 10};

@@ -130,7 +130,7 @@ final class SlowNodesTest extends Story {
 
         heal(relay);
         pass(5);
-        assertThat(longest).isLessThan(Duration.ofSeconds(1));
+        assertThat(longest).isLessThan(Duration.ofMillis(500));
     }
 
     private void flood(SimWriter heavy, String value) {
