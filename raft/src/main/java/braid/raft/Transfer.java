@@ -11,10 +11,17 @@ final class Transfer {
     private static final int CATCH_UP_TICKS = 20;
     private static final int DRAIN_TICKS = 6;
 
+    /**
+     * The successor must sync its new term before it can ask for votes, and one more entry meanwhile would make it lose. The transfer
+     * so far has shown how long a sync takes.
+     */
+    private static final int PATIENCE_FOR_A_TICK_SO_FAR = 3;
+
     final Progress successor;
     private final ReplicaState self;
     private final long catchUpIndex;
     private int ticksLeft = CATCH_UP_TICKS;
+    private int ticks;
     private boolean draining;
     private boolean told;
 
@@ -30,6 +37,7 @@ final class Transfer {
 
     /** Returns whether to keep trying. */
     boolean tick() {
+        ticks++;
         return --ticksLeft > 0 && successor.isUsable();
     }
 
@@ -41,6 +49,7 @@ final class Transfer {
         long last = self.log.lastIndex();
         if (draining && !told && successor.saved() == last && self.commit() == last) {
             told = true;
+            ticksLeft += PATIENCE_FOR_A_TICK_SO_FAR * ticks;
             self.send(successor.node, successor.incarnation(), new TakeOver(wantedVoters));
         }
     }
