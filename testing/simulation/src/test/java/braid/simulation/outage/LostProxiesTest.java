@@ -19,7 +19,8 @@ final class LostProxiesTest extends Story {
     @Test
     void writesGoOnWhenAllThirdReplicasFallSilent() {
         start(new Plan(NODES, NODES, Policy.DEFAULT, SMALL).inZones(3), 5_000, 12);
-        List<SimWriter> writers = Stream.generate(() -> new SimWriter(cluster)).limit(8).toList();
+        List<SimWriter> writers =
+                Stream.generate(() -> new SimWriter(cluster)).limit(8).toList();
         for (int second = 0; second < 25; second++) { // Until unused links have closed.
             writeAll(writers);
             pass(1);
@@ -34,7 +35,8 @@ final class LostProxiesTest extends Story {
     }
 
     private Duration writeAll(List<SimWriter> writers) {
-        writers.forEach(each -> IntStream.range(0, 5).forEach(i -> each.write(orders, "key" + world.random().nextInt(999), "value")));
+        writers.forEach(each -> IntStream.range(0, 5)
+                .forEach(i -> each.write(orders, "key" + world.random().nextInt(999), "value")));
         return await(() -> writers.stream().allMatch(SimWriter::isDone));
     }
 }
