@@ -9,3 +9,5 @@
 **Cost.** It needs cluster version 9. A table without a root that is attached to an excluded one now keeps its rows too.
 
 **Test.** `SourceOwnershipTest.otherSettingsLoseNoChangeAndLeaveTheRowsOfAnExcludedTable`.
+
+An independent test then gave the URL of another server, and the old one kept an unread slot for ever. That is now refused while the old server answers: `SourceCheckTest.otherSettingsLeaveNoSlotBehindOnAServerThatAnswers`.

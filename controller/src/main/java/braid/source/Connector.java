@@ -13,8 +13,8 @@ public interface Connector {
     /** Fails with a {@code BraidException} that says what has to change before this can be added as a source. */
     CompletableFuture<Void> checkNew(SourceSpec spec);
 
-    /** The same for a source that has its slot already. */
-    CompletableFuture<Void> checkSettings(SourceSpec spec);
+    /** The same for a source that has its slot already, and must not leave it behind. */
+    CompletableFuture<Void> checkSettings(SourceSpec spec, SourceSpec before);
 
     /** Fails unless this node can log in to the database. */
     CompletableFuture<Void> reach(SourceSpec spec);

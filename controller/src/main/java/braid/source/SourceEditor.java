@@ -116,8 +116,8 @@ public final class SourceEditor {
         SourceSpec spec = replace.spec();
         spec.validate();
         return catalog.refresh()
-                .thenRun(() -> replaceable(spec))
-                .thenCompose(found -> findNodeBy(new CheckSettings(spec)))
+                .thenApply(fresh -> replaceable(spec))
+                .thenCompose(found -> findNodeBy(new CheckSettings(spec, found.spec())))
                 .thenCompose(node -> editor.order(subject(spec.name()), replace.ticket(), draft -> {
                     Source source = replaceable(spec);
                     if (!source.spec().equals(spec)) {

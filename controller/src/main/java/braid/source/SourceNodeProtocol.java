@@ -22,7 +22,7 @@ public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector#checkSettings}. */
     @Since(9)
     @Tag(2791)
-    record CheckSettings(SourceSpec spec) implements Request<Done> {}
+    record CheckSettings(SourceSpec spec, SourceSpec before) implements Request<Done> {}
 
     /** See {@link Connector#reach}. */
     @Tag(1591)

@@ -49,8 +49,8 @@ public final class PostgresConnector implements Connector {
     }
 
     @Override
-    public CompletableFuture<Void> checkSettings(SourceSpec spec) {
-        return check(spec, SourceCheck::requireReady);
+    public CompletableFuture<Void> checkSettings(SourceSpec spec, SourceSpec before) {
+        return check(spec, config -> SourceCheck.requireReplacing(config, configOf(before, SourceConfig.LAST_EPOCH)));
     }
 
     @Override

@@ -35,16 +35,36 @@ public final class SourceCheck {
     /** Throws unless a new source can capture all its tables, and would take no other's slot. */
     public static void requireNew(SourceConfig source) throws SQLException {
         requireReady(source);
-        try (Database database = Database.forQueries(source)) {
-            if (Slot.find(database, source).isPresent()) {
-                requireNone(List.of("The slot " + source.slot() + " exists already. Give the source another name, or if"
-                        + " nothing needs that slot, run SELECT pg_drop_replication_slot('" + source.slot() + "')."));
-            }
+        if (hasSlot(source)) {
+            requireNone(List.of("The slot " + source.slot() + " exists already. Give the source another name, or if"
+                    + " nothing needs that slot, run SELECT pg_drop_replication_slot('" + source.slot() + "')."));
         }
     }
 
-    /** Throws unless a source can capture all its tables. */
-    public static void requireReady(SourceConfig source) throws SQLException {
+    /** Throws unless a source can capture all its tables with other settings, and would not forget a slot that keeps its server's log. */
+    public static void requireReplacing(SourceConfig source, SourceConfig before) throws SQLException {
+        requireReady(source);
+        if (!hasSlot(source) && answersWithSlot(before)) {
+            requireNone(List.of("The slot " + source.slot() + " is not at this URL, and would stay behind at the present one."
+                    + " To follow another server, drop the source and add it again."));
+        }
+    }
+
+    private static boolean answersWithSlot(SourceConfig source) {
+        try {
+            return hasSlot(source);
+        } catch (SQLException | SourceException goneAsAfterAFailover) {
+            return false;
+        }
+    }
+
+    private static boolean hasSlot(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            return Slot.find(database, source).isPresent();
+        }
+    }
+
+    private static void requireReady(SourceConfig source) throws SQLException {
         source.url().requireNoIdleOption();
         requireNone(problems(source));
     }

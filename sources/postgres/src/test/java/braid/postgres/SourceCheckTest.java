@@ -1,5 +1,8 @@
 package braid.postgres;
 
+import braid.testing.postgres.Postgres;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +14,23 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 final class SourceCheckTest extends SourceFixture {
+    @Test
+    void otherSettingsLeaveNoSlotBehindOnAServerThatAnswers(@TempDir Path elsewhere) throws Exception {
+        String table = "create table orders (id int primary key)";
+        sql(table);
+        create();
+        try (Postgres other = new Postgres(elsewhere)) {
+            other.execute(table);
+            DatabaseUrl url = DatabaseUrl.parse("postgresql://postgres@127.0.0.1:" + other.port() + "/postgres");
+            SourceConfig moved = new SourceConfig("shop", url, source.password(), source.tables());
+
+            assertThatThrownBy(() -> SourceCheck.requireReplacing(moved, source)).hasMessageContaining("would stay behind");
+            postgres.stop();
+            SourceCheck.requireReplacing(moved, source);
+            postgres.start();
+        }
+    }
+
     private static final Pattern REMEDY = Pattern.compile("Run (.+?)(, or |, and |\\.$)");
 
     @Test
