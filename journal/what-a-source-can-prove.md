@@ -54,3 +54,15 @@ So the model can miss a lost single change of a migrated table. The table that i
 All three of CI's seeds fail on 0.7.0: with lost inserts, a false progress record, an unannounced gap and a stale enum label.
 
 It has no forced recovery, erasure or mirror among its steps, and its standby is one that never answers. The seed fixes the steps but not their timing, so a failure may need several runs to show again.
+
+## Later runs
+
+These came with the fixes for [a new table's first changes](new-tables-first-changes.md) and [unfinished sweeps](bugs/checkpoints-waited-for-a-sources-deletes.md). A seed took 80 to 200 s on the crowded machine, so the aim of 300 for each version was not reached.
+
+| Fresh seeds that passed | PostgreSQL 14 | 15 | 18 |
+| --- | --- | --- | --- |
+| Before those fixes | 16 of 16 | 20 of 20 | 20 of 20 |
+| On three builds in between | 60 of 60 | 47 of 48 | 48 of 48 |
+| With all but the last check of `--replace` | 24 of 24 | 16 of 16 | 28 of 28 |
+
+The one failure was [a needless refusal](bugs/dropped-source-left-half-a-copy-complete.md) that one of those fixes had brought. The machine was too loaded to time them with `bench/postgres/run`.

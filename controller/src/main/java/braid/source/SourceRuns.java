@@ -55,7 +55,9 @@ public final class SourceRuns {
         context.dispatcher()
                 .serve(ReachDatabase.class, (link, reach) -> onLoop(connector().reach(reach.spec())));
         context.dispatcher()
-                .serve(CheckSettings.class, (link, check) -> onLoop(connector().checkSettings(check.spec(), check.before())));
+                .serve(
+                        CheckSettings.class,
+                        (link, check) -> onLoop(connector().checkSettings(check.spec(), check.before())));
         context.dispatcher().serve(RequireUnreadSlot.class, (link, check) -> answer(check));
         context.dispatcher().serve(AskRun.class, (link, ask) -> completedFuture(progressOf(ask)));
         context.dispatcher().serve(BackfillRun.class, (link, backfill) -> backfill(backfill));

@@ -45,8 +45,9 @@ public final class SourceCheck {
     public static void requireReplacing(SourceConfig source, SourceConfig before) throws SQLException {
         requireReady(source);
         if (!hasSlot(source) && answersWithSlot(before)) {
-            requireNone(List.of("The slot " + source.slot() + " is not at this URL, and would stay behind at the present one."
-                    + " To follow another server, drop the source and add it again."));
+            requireNone(List.of(
+                    "The slot " + source.slot() + " is not at this URL, and would stay behind at the present one."
+                            + " To follow another server, drop the source and add it again."));
         }
     }
 

@@ -1,17 +1,17 @@
 package braid.postgres;
 
-import braid.testing.postgres.Postgres;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.testing.postgres.Postgres;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class SourceCheckTest extends SourceFixture {
     @Test
@@ -24,7 +24,8 @@ final class SourceCheckTest extends SourceFixture {
             DatabaseUrl url = DatabaseUrl.parse("postgresql://postgres@127.0.0.1:" + other.port() + "/postgres");
             SourceConfig moved = new SourceConfig("shop", url, source.password(), source.tables());
 
-            assertThatThrownBy(() -> SourceCheck.requireReplacing(moved, source)).hasMessageContaining("would stay behind");
+            assertThatThrownBy(() -> SourceCheck.requireReplacing(moved, source))
+                    .hasMessageContaining("would stay behind");
             postgres.stop();
             SourceCheck.requireReplacing(moved, source);
             postgres.start();
