@@ -49,7 +49,7 @@ final class Transfer {
         long last = self.log.lastIndex();
         if (draining && !told && successor.saved() == last && self.commit() == last) {
             told = true;
-            ticksLeft += PATIENCE_FOR_A_TICK_SO_FAR * ticks;
+            ticksLeft = Math.max(ticksLeft, PATIENCE_FOR_A_TICK_SO_FAR * ticks);
             self.send(successor.node, successor.incarnation(), new TakeOver(wantedVoters));
         }
     }
