@@ -8,6 +8,6 @@
 
 **Fix.** Once it has told its successor, a leader waits three times as long as the transfer has taken so far, which has shown what a sync costs.
 
-**Cost.** If the word to take over is lost on slow disks, writes wait that much longer, at most 4 s. With syncs of up to 0.3 s a return still cost 3 to 6 s, beside 1.2 with no fault.
+**Cost.** If the word to take over is lost on slow disks, writes wait that much longer, at most 4 s. With syncs of up to 0.3 s a return still cost 3 to 6 s, beside 1.2 with no fault. That was with the wait added to the usual 0.3 s, which let copies lapse on quick disks too, so it is now the longer of the two.
 
 **Test.** `SlowHandoverTest` had 14 s before.

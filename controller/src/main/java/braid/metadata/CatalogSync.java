@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import java.util.Comparator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -167,7 +168,9 @@ public final class CatalogSync {
         answers.forEach(Runnable::run);
     }
 
+    /** The one that is left is tried last. If it has fallen behind because it hears nobody, asking it again would cost a silence. */
     private void findParent() {
+        int left = parent;
         parent = NONE;
         if (leading && !editor.isLeading()) {
             answerHeldPolls();
@@ -178,7 +181,7 @@ public final class CatalogSync {
             pauseMicros = FIRST_PAUSE_MICROS;
             context.loop().schedule(leading ? LEADING_MICROS : FIRST_PAUSE_MICROS, this::findParent);
         } else {
-            tryParents(parents(), true);
+            tryParents(parents().stream().sorted(Comparator.comparing(node -> node == left)).toList(), true);
         }
     }
 
