@@ -1,6 +1,5 @@
 package braid.metadata;
 
-import java.util.Comparator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -16,6 +15,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,7 +181,11 @@ public final class CatalogSync {
             pauseMicros = FIRST_PAUSE_MICROS;
             context.loop().schedule(leading ? LEADING_MICROS : FIRST_PAUSE_MICROS, this::findParent);
         } else {
-            tryParents(parents().stream().sorted(Comparator.comparing(node -> node == left)).toList(), true);
+            tryParents(
+                    parents().stream()
+                            .sorted(Comparator.comparing(node -> node == left))
+                            .toList(),
+                    true);
         }
     }
 
