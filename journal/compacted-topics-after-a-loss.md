@@ -24,7 +24,16 @@ All three came from old and new offsets being in use together. Now no consumer g
 
 Consumers read the values as of the last trim, so they already got a replaced row if a merge had not dropped it. Keeping all such rows would copy the history into the values, and rewrite all files at each trim. So two kinds still go: a row whose replacement is in the oldest quarter of the history, and one that was replaced within a quarter and is not being read yet. Either is missed only when its replacement is three quarters of the history old.
 
-The first version measured one loss for all shards of a command. One idle shard then renumbered the topics of all, so each shard has its own beginning. It also took the stamp of the settings for the time of their last change, but a recovery of the catalog dates all facts a day ahead.
+The first version measured one loss for all shards of a command. One idle shard then renumbered the topics of all, so each shard has its own beginning.
+
+A tester then found four faults on real nodes:
+
+| Find | Cause | Now |
+| --- | --- | --- |
+| Keys were missed after a history was lengthened during the loss. | The stamp of the settings stood for their last change, and a recovery of the catalog dates all facts ahead. | Each change of the catalog that changes a margin notes the time and the earlier margin, in `MarginChanges`. |
+| Any `cluster set` in an outage renumbered. | The same stamp. | The same record. |
+| A fresh backup of an idle cluster renumbered. | A loss is dated by its last kept entry. | While a topic has a margin, idle shards log an entry about eight times in it. |
+| A consumer named `mailer-order-statuses` got the topic again. | Connect was known by the suffix alone. | The name must also begin with that of a group of Connect. |
 
 ## A check that was changed
 

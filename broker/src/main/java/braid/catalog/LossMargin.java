@@ -20,16 +20,15 @@ public record LossMargin(int table, long millis) {
     /** A commit's date and the stamp of its entry come from different clocks. Nothing is restored so soon after its backup. */
     private static final long LEAST_RESTORE_MILLIS = 1_000;
 
-    /** Returns 0 unless the topic is compacted. It also has no margin if a size limit can trim it at any age. */
+    /** Returns 0 unless the topic is compacted. */
     public static long millisOf(Catalog catalog, int table) {
         ClusterSettings cluster = catalog.settings();
-        TableRetention own = RetentionRules.of(catalog, table);
-        return cluster == null
-                        || cluster.limitsSize()
-                        || own.limitsSize()
-                        || Keeping.of(catalog, table).compaction() == null
-                ? 0
-                : own.millisUnder(cluster.retentionMillis()) / PARTS * (PARTS - 1);
+        return cluster == null || Keeping.of(catalog, table).compaction() == null ? 0 : millisUnder(cluster, RetentionRules.of(catalog, table));
+    }
+
+    /** A size limit can trim at any age, so it leaves no margin. */
+    public static long millisUnder(ClusterSettings cluster, TableRetention own) {
+        return cluster.limitsSize() || own.limitsSize() ? 0 : own.millisUnder(cluster.retentionMillis()) / PARTS * (PARTS - 1);
     }
 
     /**
@@ -53,7 +52,7 @@ public record LossMargin(int table, long millis) {
      *
      * @param mayMove whether the cluster allows moves of partitions
      */
-    public static List<LossMargin> exceededBy(List<Recovery> losses, CatalogCopy catalog, boolean mayMove) {
+    public static List<LossMargin> exceededBy(List<Recovery> losses, Catalog catalog, boolean mayMove) {
         List<Long> beginnings = losses.stream()
                 .map(loss -> beginningOf(loss, catalog))
                 .filter(millis -> millis != 0)
@@ -65,26 +64,18 @@ public record LossMargin(int table, long millis) {
         long from = beginnings.get(0);
         long now = losses.get(0).millis();
         boolean clocksWentBack = now < beginnings.get(beginnings.size() - 1) - LEAST_RESTORE_MILLIS;
+        MarginChanges changes = MarginChanges.in(catalog);
         return catalog.all(Keeping.KIND, "").stream()
                 .filter(each -> each.compaction() != null)
                 .map(Keeping::table)
                 .map(table -> new LossMargin(
                         table,
-                        mayMove || clocksWentBack || hasChanged(catalog, table, from, now)
-                                ? 0
-                                : millisOf(catalog, table)))
+                        mayMove || clocksWentBack ? 0 : changes.leastSince(from, table, millisOf(catalog, table))))
                 .filter(margin -> margin.isExceeded(from, now))
                 .toList();
     }
 
     boolean isExceeded(long fromMillis, long toMillis) {
         return Math.max(0, toMillis - fromMillis) >= millis;
-    }
-
-    /** Returns whether the margin may have been another at some time. A recovery of the catalog dates all its facts ahead, which says nothing. */
-    private static boolean hasChanged(CatalogCopy catalog, int table, long fromMillis, long toMillis) {
-        return Stream.of(Schema.SETTINGS.key(""), RetentionRules.OF_TABLE.key(table))
-                .mapToLong(key -> catalog.dates().millisOf(catalog.factAt(key).stamp()))
-                .anyMatch(millis -> millis > fromMillis && millis <= toMillis);
     }
 }

@@ -74,6 +74,7 @@ final class Compactor {
 
     private final Rewriter rewriter;
     private final ValueAging aging;
+    private final IdleMarks idleMarks;
 
     private final Map<Shard, Trigger> seen = new LinkedHashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
@@ -96,6 +97,7 @@ final class Compactor {
         this.folder = folder;
         this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
         this.rewriter = new Rewriter(context, folder, handover, holds);
+        this.idleMarks = new IdleMarks(context.loop(), context.catalog());
         this.aging = new ValueAging(context, this::isLed);
         shards.serve(
                 ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
@@ -126,6 +128,7 @@ final class Compactor {
         due.clear();
         reviewSome();
         aging.round();
+        idleMarks.round(seen.keySet());
 
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }

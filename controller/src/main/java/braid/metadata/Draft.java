@@ -1,5 +1,7 @@
 package braid.metadata;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.catalog.Catalog;
@@ -82,6 +84,23 @@ public final class Draft {
                 .mapToLong(put -> put.key().length()
                         + requireNonNullElse(put.value(), Bytes.EMPTY).length())
                 .sum();
+    }
+
+    /** Returns the names of the records of a kind that it sets or removes. */
+    Stream<String> namesIn(Kind<?> kind) {
+        return puts.keySet().stream()
+                .filter(key -> key.startsWith(kind.prefix()))
+                .map(key -> key.substring(kind.prefix().length()));
+    }
+
+    /** Returns a record as it will be after this change of a catalog. */
+    <T> @Nullable T get(Kind<T> kind, Object name, Catalog catalog) {
+        Registers.Put put = puts.get(kind.key(name));
+        if (put == null) {
+            return catalog.get(kind, name);
+        }
+        Bytes value = requireNonNullElse(put.value(), Bytes.EMPTY);
+        return value.length() == 0 ? null : Records.decode(kind.type(), value);
     }
 
     int neededVersion() {

@@ -68,6 +68,7 @@ public final class CatalogLines {
             "first-token/",
             "ids/",
             "loan/",
+            "margin-changes/",
             "moved/",
             "moving/",
             "node/",

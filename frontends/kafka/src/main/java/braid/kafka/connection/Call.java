@@ -155,11 +155,6 @@ public record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q re
         return head.clientId().endsWith("-global-consumer");
     }
 
-    /** Whether this is one of the consumers with which a worker of Kafka Connect follows its own three topics. */
-    public boolean readsConnectsState() {
-        return isFromJava() && Stream.of("-configs", "-offsets", "-statuses").anyMatch(head.clientId()::endsWith);
-    }
-
     public short version() {
         return head.version();
     }

@@ -50,15 +50,9 @@ public final class Claims {
             return !numbering.eras().isEmpty() && numbering.offsetAt(numbering.positionOf(offset)) == 0;
         }
 
-        /** Returns the offset from which a fetch is served, or throws. Connect would ask again for ever, and repeats do it no harm. */
-        long servedFrom(Call<?> call, long offset) {
-            if (!numbering.isOutdated(offset)) {
-                return offset;
-            }
-            if (!call.readsConnectsState()) {
-                throw RenumberedTopics.refusalOf(offset);
-            }
-            return 0;
+        /** Returns the offset from which a fetch is served, once {@link #toFetch} has let it pass. */
+        long servedFrom(long offset) {
+            return numbering.isOutdated(offset) ? 0 : offset;
         }
 
         public boolean hasGapAfter(long offset) {
@@ -99,8 +93,9 @@ public final class Claims {
 
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
-        return claim(call, name, offset).thenCompose(claim -> {
-            long from = claim.servedFrom(call, offset);
+        return claim(call, name, offset).thenCompose(claim -> claim.numbering.isOutdated(offset)
+? RenumberedTopics.requireRepeatsWanted(call, offset).thenApply(wanted -> claim) : completedFuture(claim)).thenCompose(claim -> {
+            long from = claim.servedFrom(offset);
             RecordDeletion.requireKept(call.broker(), claim, from);
             return claim.isBeginningAfterALoss(from) && call.context().isCompacted(claim.feed)
                     ? call.context()

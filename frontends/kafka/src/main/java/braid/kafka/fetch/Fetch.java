@@ -215,7 +215,7 @@ public final class Fetch {
         partition.dropErased();
         // A claim that an earlier fetch asked for may not reach this one's offset. The next fetch will ask again.
         if (partition.has(item.asked.offset)) {
-            item.position = partition.numbering.positionOf(claim.servedFrom(call, item.asked.offset));
+            item.position = partition.numbering.positionOf(claim.servedFrom(item.asked.offset));
             item.partition = partition;
             item.place = partition.onAsked(this, call.connection(), item.asked, item.position);
             if (holdsForEnds) {

@@ -1,5 +1,10 @@
 package braid.kafka.group;
 
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.kafka.KafkaErrors;
+import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Outages;
@@ -20,9 +25,43 @@ import org.jspecify.annotations.Nullable;
  * spared. A commit has a date, so a group that was at its offset early enough gets that record's new one.
  */
 public final class RenumberedTopics {
+    /** Its workers name the consumers of their three topics {@code GROUP-[CLIENT-]TOPIC}. */
+    private static final Pattern OF_CONNECT = Pattern.compile("(.+-)(configs|offsets|statuses)");
+
+    private static final int MOST_DASHES = 16;
+
     private RenumberedTopics() {}
 
-    public static BraidException refusalOf(long offset) {
+    /** Refuses a fetch at an old offset, unless it is of one of Connect's workers. That would ask again for ever, and can take its topic anew. */
+    public static CompletableFuture<Void> requireRepeatsWanted(Call<?> call, long offset) {
+        Matcher id = OF_CONNECT.matcher(call.head().clientId());
+        String names = call.isFromJava() && id.matches() ? id.group(1) : "";
+        return Futures.all(IntStream.range(1, names.length())
+                        .filter(end -> names.charAt(end) == '-')
+                        .limit(MOST_DASHES)
+                        .mapToObj(end -> isOfConnect(call, names.substring(0, end)))
+                        .toList())
+                .thenAccept(found -> {
+                    if (!found.contains(true)) {
+                        throw refusalOf(offset);
+                    }
+                });
+    }
+
+    private static CompletableFuture<Boolean> isOfConnect(Call<?> call, String group) {
+        return KafkaErrors.orElse(
+                call.groupReader()
+                        .call(new ReadKafkaGroup(group))
+                        .thenApply(record -> Generation.decode(record.state()).protocolType().equals("connect")),
+                why -> {
+                    if (why.isRetryable()) {
+                        throw why;
+                    }
+                    return false;
+                });
+    }
+
+    private static BraidException refusalOf(long offset) {
         return new BraidException(
                 ErrorCode.CURSOR_EXPIRED,
                 ("Offset %d is from before a forced recovery or a restore. The topic is compacted, so this reader may have been spared"

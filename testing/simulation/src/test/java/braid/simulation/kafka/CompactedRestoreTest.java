@@ -1,5 +1,14 @@
 package braid.simulation.kafka;
 
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import braid.simulation.SimNode;
+import braid.simulation.SimCluster.Plan;
+import braid.client.Admin;
+import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig.Policy;
@@ -92,6 +101,40 @@ final class CompactedRestoreTest extends TopicStory {
         assertThat(readFrom(1)).isEqualTo(REFUSED);
     }
 
+    /** A recovery of the catalog gives all its facts new stamps. */
+    @Test
+    void aHistoryThatIsLengthenedDuringALossCountsAsItWas() {
+        startInSeparateReplicaSets(Duration.ofSeconds(HISTORY_SECONDS));
+        pass(PAST_HISTORY);
+        setRetention(Duration.ofDays(1));
+
+        recoverFrom(node(0), node(3));
+
+        assertThat(readFrom(1)).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void settingsThatShortenNoHistoryLeaveTheMargin() {
+        startInSeparateReplicaSets(Duration.ofHours(1));
+        Admin admin = cluster.operator.admin();
+        world.await(admin.previewSettings(null, null, Duration.ofHours(1)).thenCompose(admin::changeSettings));
+        setRetention(Duration.ofDays(1));
+
+        recoverFrom(node(0), node(1), node(2), node(3));
+
+        assertThat(readFrom(1).offsets()).startsWith(1L);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aShardThatWasIdleForLongerThanTheMarginKeepsItsOffsets(Loss loss) {
+        startWithCompactedRecords(keeping(Duration.ofSeconds(LONG_HISTORY_SECONDS)), "a=1", "b=1");
+        beginToLose(loss);
+        lose();
+
+        assertThat(readFrom(1)).isEqualTo(all(1));
+    }
+
     /** The restored cluster is the same as if the setting had stayed. */
     @ExpectedToFail
     void aConsumerIsToldThoughOnlyTheLostHistoryHadAShortRetention() {
@@ -117,7 +160,9 @@ final class CompactedRestoreTest extends TopicStory {
             kafka.nameItself(id);
             assertThat(fetch(3).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
         }
-        kafka.nameItself("connect-cluster-configs");
+        kafka.nameItself("connect-cluster-worker-configs");
+        assertThat(readFrom(3)).isEqualTo(REFUSED);
+        beginAGroupOfConnect("connect-cluster");
         assertThat(readFrom(3)).isEqualTo(whole);
     }
 
@@ -168,6 +213,52 @@ final class CompactedRestoreTest extends TopicStory {
         alter("cleanup.policy=compact");
 
         assertThat(readFrom(1)).isEqualTo(all(1));
+    }
+
+    /** Leaves the topic's shard, which is not on the catalog's nodes, with only node 3. */
+    private void startInSeparateReplicaSets(Duration retention) {
+        start(new Plan(6, 2, keeping(retention), SMALL), 4, 1);
+        connect();
+        world.await(cluster.operator.admin().createPinnedTable("in-the-first-shard", 1));
+        create("cleanup.policy=compact");
+        long slot = world.await(cluster.operator.describe(TOPIC)).tables().get(0).slotOf(0);
+        assertThat(cluster.votersOf(node(0).node().context().catalog().shardMap().now().shardAt(slot))).contains(node(3));
+        assertThat(cluster.votersOf(Catalog.SHARD)).containsExactlyInAnyOrder(node(0), node(1), node(2));
+        write("a=1", "b=1", "c=1");
+        pass(1);
+        List.of(node(4), node(5)).forEach(node -> node.host.kill());
+        pass(3);
+    }
+
+    private void setRetention(Duration retention) {
+        Admin admin = cluster.operator.admin();
+        world.await(admin.previewSettings(retention, null, null).thenCompose(admin::changeSettings));
+        pass(1);
+    }
+
+    private void recoverFrom(SimNode... survivors) {
+        List<SimNode> others = cluster.nodes.stream().filter(node -> !List.of(survivors).contains(node)).toList();
+        others.stream().filter(node -> node.host.isUp()).forEach(node -> node.host.kill());
+        pass(5);
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+        others.forEach(SimNode::restart);
+        awaitHealth();
+        acceptTheLoss();
+    }
+
+    private void beginAGroupOfConnect(String name) {
+        var join = new JoinGroupRequestData().setGroupId(name).setProtocolType("connect").setSessionTimeoutMs(30_000).setRebalanceTimeoutMs(30_000);
+        join.protocols().add(new JoinGroupRequestProtocol().setName("sessioned"));
+        for (SimNode node : cluster.nodes) {
+            String address = SimNode.kafkaAddressOf(node.id());
+            var joined = world.await(kafka.call(address, join, 2, JoinGroupResponseData.class));
+            if (joined.errorCode() == 0) {
+                var sync = new SyncGroupRequestData().setGroupId(name).setMemberId(joined.memberId()).setGenerationId(joined.generationId());
+                assertThat(world.await(kafka.call(address, sync, 1, SyncGroupResponseData.class)).errorCode()).isZero();
+                return;
+            }
+        }
+        throw new AssertionError("No node took the join");
     }
 
     private void deleteBelow(long offset) {
@@ -221,6 +312,10 @@ final class CompactedRestoreTest extends TopicStory {
             List.of(node(1), node(2)).forEach(node -> node.restart());
             awaitHealth();
         }
+        acceptTheLoss();
+    }
+
+    private void acceptTheLoss() {
         world.await(cluster.operator.admin().acceptNewGroups());
         pass(1);
         kafka.close();
