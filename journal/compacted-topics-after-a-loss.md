@@ -26,13 +26,14 @@ Consumers read the values as of the last trim, so they already got a replaced ro
 
 The first version measured one loss for all shards of a command. One idle shard then renumbered the topics of all, so each shard has its own beginning.
 
-A tester then found four faults on real nodes:
+A tester then found five faults on real nodes:
 
 | Find | Cause | Now |
 | --- | --- | --- |
 | Keys were missed after a history was lengthened during the loss. | The stamp of the settings stood for their last change, and a recovery of the catalog dates all facts ahead. | Each change of the catalog that changes a margin notes the time and the earlier margin, in `MarginChanges`. |
 | Any `cluster set` in an outage renumbered. | The same stamp. | The same record. |
 | A fresh backup of an idle cluster renumbered. | A loss is dated by its last kept entry. | While a topic has a margin, idle shards log an entry about eight times in it. |
+| Under a size limit, a group that had committed 45 s before a failure was refused. | The same, without a margin. | Then they log one every 10 s. |
 | A consumer named `mailer-order-statuses` got the topic again. | Connect was known by the suffix alone. | The name must also begin with that of a group of Connect. |
 
 ## A check that was changed

@@ -20,15 +20,20 @@ final class IdleMarks {
     /** Hardly any recovery is as quick as a shorter margin. */
     private static final long LEAST_MARGIN_MILLIS = 30_000;
 
+    /** Without a margin, the date still decides which groups had committed before the loss. */
+    private static final long APART_WITHOUT_MARGIN_MILLIS = 5_000;
+
     private final Loop loop;
+    private final boolean mayMove;
     private final Catalog catalog;
     private Map<Integer, Long> lastStamps = Map.of();
     private @Nullable RetentionRules rules;
     private long apartMillis = Long.MAX_VALUE;
     private long lookedAt;
 
-    IdleMarks(Loop loop, Catalog catalog) {
+    IdleMarks(Loop loop, Catalog catalog, boolean mayMove) {
         this.loop = loop;
+        this.mayMove = mayMove;
         this.catalog = catalog;
         this.lookedAt = loop.nowMicros();
     }
@@ -38,9 +43,10 @@ final class IdleMarks {
         if (now != null && !now.areSameAs(rules)) {
             rules = now;
             apartMillis = Keeping.tablesIn(catalog).stream()
-                    .map(table -> LossMargin.millisOf(catalog, table))
-                    .filter(margin -> margin >= LEAST_MARGIN_MILLIS)
-                    .mapToLong(margin -> margin / LOOKS_PER_MARGIN)
+                    .filter(table -> Keeping.of(catalog, table).compaction() != null)
+                    .map(table -> mayMove ? 0 : LossMargin.millisOf(catalog, table))
+                    .filter(margin -> margin == 0 || margin >= LEAST_MARGIN_MILLIS)
+                    .mapToLong(margin -> margin == 0 ? APART_WITHOUT_MARGIN_MILLIS : margin / LOOKS_PER_MARGIN)
                     .min()
                     .orElse(Long.MAX_VALUE);
         }

@@ -1,5 +1,6 @@
 package braid.simulation.kafka;
 
+import java.util.ArrayList;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -88,6 +89,44 @@ final class CompactedRestoreTest extends TopicStory {
         pass(2 * LONG_HISTORY_SECONDS);
 
         assertThat(readFrom(1).offsets()).startsWith(2L);
+    }
+
+    @Test
+    void aConsumerThatHadReadToTheBackupsEndGoesOnWithinTheMargin() {
+        startWithCompactedRecords(keeping(Duration.ofSeconds(LONG_HISTORY_SECONDS)), "a=1", "b=1", "c=1");
+        beginToLose(Loss.RESTORE);
+        replaceUntilTheFilesAreMerged("a");
+        lose();
+
+        write("d=1");
+
+        assertThat(readFrom(3).offsets()).hasSize(1);
+    }
+
+    @Test
+    void noConsumerIsSparedARecordWhoseReplacementIsWithinTheMargin() {
+        startCluster(keeping(Duration.ofSeconds(8)));
+        create("cleanup.policy=compact");
+        List<String> keys = new ArrayList<>();
+        List<Long> sentAt = new ArrayList<>();
+        int spared = 0;
+        for (int step = 0; step < 300; step++) {
+            String key = "key" + world.random().nextInt(1 + world.random().nextInt(30));
+            keys.add(key);
+            sentAt.add(nowMillis());
+            write(world.random().nextInt(5) == 0 ? key : key + "=" + step);
+            world.runFor(world.random().nextLong(400_000));
+            List<Long> read = readFromTheBeginning().offsets();
+            for (int offset = 0; offset < keys.size(); offset++) {
+                if (!read.contains((long) offset)) {
+                    int later = keys.subList(offset + 1, keys.size()).indexOf(keys.get(offset));
+                    assertThat(later).isNotNegative();
+                    assertThat(nowMillis() - sentAt.get(offset + 1 + later)).isGreaterThanOrEqualTo(6_000);
+                    spared++;
+                }
+            }
+        }
+        assertThat(spared).isPositive();
     }
 
     @Test

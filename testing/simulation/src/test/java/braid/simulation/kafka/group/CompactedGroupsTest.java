@@ -1,5 +1,6 @@
 package braid.simulation.kafka.group;
 
+import braid.simulation.ForcedRecovery;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -129,6 +130,31 @@ final class CompactedGroupsTest extends KafkaGroupStory {
 
         join(PRICES);
         assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
+    }
+
+    @Test
+    void withoutAMarginAGroupResumesIfItCommittedWellBeforeTheLossOfAnIdleShard() {
+        startWith(new CompactionRules(FOR_EVER, FOR_EVER));
+        var admin = cluster.operator.admin();
+        world.await(admin.previewRetention(PRICES, null, 1L << 30).thenCompose(admin::changeRetention));
+        write("a=1", "b=1");
+        pass(20);
+        commit(PRICES, "", 2, 0);
+        pass(45);
+
+        List.of(node(1), node(2)).forEach(node -> node.host.kill());
+        node(0).host.kill();
+        node(0).restart();
+        pass(5);
+        world.await(ForcedRecovery.ofAll(admin));
+        List.of(node(1), node(2)).forEach(node -> node.restart());
+        awaitHealth();
+        world.await(cluster.operator.groups().resume(group));
+        pass(3);
+        connectAsJava();
+        join(PRICES);
+
+        assertThat(starts(PRICES).get(0) % KafkaProtocol.SHIFT_STEP).isEqualTo(2);
     }
 
     @ExpectedToFail
