@@ -137,9 +137,12 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         startWith(new CompactionRules(FOR_EVER, FOR_EVER));
         var admin = cluster.operator.admin();
         world.await(admin.previewRetention(PRICES, null, 1L << 30).thenCompose(admin::changeRetention));
-        write("a=1", "b=1");
+        for (int partition : List.of(0, 1, 0, 1)) {
+            var sent = new SimpleRecord(0, Utils.utf8("key" + partition), Utils.utf8("value"));
+            world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), PRICES, partition, sent));
+        }
         pass(20);
-        commit(PRICES, "", 2, 0);
+        commit(PRICES, "", 2, 2);
         pass(45);
 
         List.of(node(1), node(2)).forEach(node -> node.host.kill());
@@ -154,7 +157,7 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         connectAsJava();
         join(PRICES);
 
-        assertThat(starts(PRICES).get(0) % KafkaProtocol.SHIFT_STEP).isEqualTo(2);
+        assertThat(starts(PRICES)).allMatch(start -> start > KafkaProtocol.LEAST_JUMP && start % KafkaProtocol.SHIFT_STEP == 2);
     }
 
     @ExpectedToFail
