@@ -5,7 +5,6 @@ import braid.model.ClusterSettings;
 import braid.model.Stamps;
 import braid.model.TableRetention;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Keeps a loss of history from hiding keys of a compacted topic. A consumer is spared a record that a later one has replaced, and would
@@ -23,12 +22,16 @@ public record LossMargin(int table, long millis) {
     /** Returns 0 unless the topic is compacted. */
     public static long millisOf(Catalog catalog, int table) {
         ClusterSettings cluster = catalog.settings();
-        return cluster == null || Keeping.of(catalog, table).compaction() == null ? 0 : millisUnder(cluster, RetentionRules.of(catalog, table));
+        return cluster == null || Keeping.of(catalog, table).compaction() == null
+                ? 0
+                : millisUnder(cluster, RetentionRules.of(catalog, table));
     }
 
     /** A size limit can trim at any age, so it leaves no margin. */
     public static long millisUnder(ClusterSettings cluster, TableRetention own) {
-        return cluster.limitsSize() || own.limitsSize() ? 0 : own.millisUnder(cluster.retentionMillis()) / PARTS * (PARTS - 1);
+        return cluster.limitsSize() || own.limitsSize()
+                ? 0
+                : own.millisUnder(cluster.retentionMillis()) / PARTS * (PARTS - 1);
     }
 
     /**

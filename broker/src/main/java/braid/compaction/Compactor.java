@@ -97,7 +97,10 @@ final class Compactor {
         this.folder = folder;
         this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
         this.rewriter = new Rewriter(context, folder, handover, holds);
-        this.idleMarks = new IdleMarks(context.loop(), context.catalog(), context.config().tuning().moves().areOn());
+        this.idleMarks = new IdleMarks(
+                context.loop(),
+                context.catalog(),
+                context.config().tuning().moves().areOn());
         this.aging = new ValueAging(context, this::isLed);
         shards.serve(
                 ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));

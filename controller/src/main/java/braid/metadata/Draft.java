@@ -1,7 +1,5 @@
 package braid.metadata;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.catalog.Catalog;
@@ -18,6 +16,8 @@ import braid.wire.Records;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The records that one change of the catalog sets and removes, all or none. */
 public final class Draft {

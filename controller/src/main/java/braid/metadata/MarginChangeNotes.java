@@ -45,7 +45,8 @@ final class MarginChangeNotes {
                         table,
                         nowMillis,
                         LossMargin.millisOf(catalog, table),
-                        LossMargin.millisUnder(after.settings(), own == null ? TableRetention.DEFAULT : own.retention()));
+                        LossMargin.millisUnder(
+                                after.settings(), own == null ? TableRetention.DEFAULT : own.retention()));
             }
         }
         if (!all.equals(known)) {

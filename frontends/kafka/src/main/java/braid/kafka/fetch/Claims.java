@@ -93,16 +93,19 @@ public final class Claims {
 
     /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
-        return claim(call, name, offset).thenCompose(claim -> claim.numbering.isOutdated(offset)
-? RenumberedTopics.requireRepeatsWanted(call, offset).thenApply(wanted -> claim) : completedFuture(claim)).thenCompose(claim -> {
-            long from = claim.servedFrom(offset);
-            RecordDeletion.requireKept(call.broker(), claim, from);
-            return claim.isBeginningAfterALoss(from) && call.context().isCompacted(claim.feed)
-                    ? call.context()
-                            .requireNoEmptyStart(claim.feed, claim.stream)
-                            .thenCompose(none -> gate.admit(call.loop(), claim, offset))
-                    : gate.admit(call.loop(), claim, offset);
-        });
+        return claim(call, name, offset)
+                .thenCompose(claim -> claim.numbering.isOutdated(offset)
+                        ? RenumberedTopics.requireRepeatsWanted(call, offset).thenApply(wanted -> claim)
+                        : completedFuture(claim))
+                .thenCompose(claim -> {
+                    long from = claim.servedFrom(offset);
+                    RecordDeletion.requireKept(call.broker(), claim, from);
+                    return claim.isBeginningAfterALoss(from) && call.context().isCompacted(claim.feed)
+                            ? call.context()
+                                    .requireNoEmptyStart(claim.feed, claim.stream)
+                                    .thenCompose(none -> gate.admit(call.loop(), claim, offset))
+                            : gate.admit(call.loop(), claim, offset);
+                });
     }
 
     private CompletableFuture<Claim> claim(Call<?> call, TopicPartition name, long offset) {

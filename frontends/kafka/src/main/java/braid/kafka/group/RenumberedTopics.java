@@ -1,12 +1,8 @@
 package braid.kafka.group;
 
-import braid.protocol.GroupProtocol.ReadKafkaGroup;
-import braid.kafka.KafkaErrors;
-import java.util.stream.IntStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.kafka.KafkaErrors;
 import braid.kafka.Outages;
 import braid.kafka.admin.Topics;
 import braid.kafka.connection.Call;
@@ -15,9 +11,13 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.Numbering;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,8 @@ public final class RenumberedTopics {
         return KafkaErrors.orElse(
                 call.groupReader()
                         .call(new ReadKafkaGroup(group))
-                        .thenApply(record -> Generation.decode(record.state()).protocolType().equals("connect")),
+                        .thenApply(record ->
+                                Generation.decode(record.state()).protocolType().equals("connect")),
                 why -> {
                     if (why.isRetryable()) {
                         throw why;

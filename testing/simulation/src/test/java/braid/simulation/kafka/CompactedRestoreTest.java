@@ -1,27 +1,27 @@
 package braid.simulation.kafka;
 
-import java.util.ArrayList;
-import org.apache.kafka.common.message.SyncGroupResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupResponseData;
-import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import braid.simulation.SimNode;
-import braid.simulation.SimCluster.Plan;
-import braid.client.Admin;
-import braid.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
+import braid.client.Admin;
 import braid.config.NodeConfig.Policy;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.TopicAdminProtocol.DeleteRecords;
 import braid.protocol.TopicAdminProtocol.NewStart;
 import braid.simulation.ExpectedToFail;
 import braid.simulation.ForcedRecovery;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimNode;
 import braid.testing.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -260,8 +260,11 @@ final class CompactedRestoreTest extends TopicStory {
         connect();
         world.await(cluster.operator.admin().createPinnedTable("in-the-first-shard", 1));
         create("cleanup.policy=compact");
-        long slot = world.await(cluster.operator.describe(TOPIC)).tables().get(0).slotOf(0);
-        assertThat(cluster.votersOf(node(0).node().context().catalog().shardMap().now().shardAt(slot))).contains(node(3));
+        long slot =
+                world.await(cluster.operator.describe(TOPIC)).tables().get(0).slotOf(0);
+        assertThat(cluster.votersOf(
+                        node(0).node().context().catalog().shardMap().now().shardAt(slot)))
+                .contains(node(3));
         assertThat(cluster.votersOf(Catalog.SHARD)).containsExactlyInAnyOrder(node(0), node(1), node(2));
         write("a=1", "b=1", "c=1");
         pass(1);
@@ -276,7 +279,9 @@ final class CompactedRestoreTest extends TopicStory {
     }
 
     private void recoverFrom(SimNode... survivors) {
-        List<SimNode> others = cluster.nodes.stream().filter(node -> !List.of(survivors).contains(node)).toList();
+        List<SimNode> others = cluster.nodes.stream()
+                .filter(node -> !List.of(survivors).contains(node))
+                .toList();
         others.stream().filter(node -> node.host.isUp()).forEach(node -> node.host.kill());
         pass(5);
         world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
@@ -286,14 +291,23 @@ final class CompactedRestoreTest extends TopicStory {
     }
 
     private void beginAGroupOfConnect(String name) {
-        var join = new JoinGroupRequestData().setGroupId(name).setProtocolType("connect").setSessionTimeoutMs(30_000).setRebalanceTimeoutMs(30_000);
+        var join = new JoinGroupRequestData()
+                .setGroupId(name)
+                .setProtocolType("connect")
+                .setSessionTimeoutMs(30_000)
+                .setRebalanceTimeoutMs(30_000);
         join.protocols().add(new JoinGroupRequestProtocol().setName("sessioned"));
         for (SimNode node : cluster.nodes) {
             String address = SimNode.kafkaAddressOf(node.id());
             var joined = world.await(kafka.call(address, join, 2, JoinGroupResponseData.class));
             if (joined.errorCode() == 0) {
-                var sync = new SyncGroupRequestData().setGroupId(name).setMemberId(joined.memberId()).setGenerationId(joined.generationId());
-                assertThat(world.await(kafka.call(address, sync, 1, SyncGroupResponseData.class)).errorCode()).isZero();
+                var sync = new SyncGroupRequestData()
+                        .setGroupId(name)
+                        .setMemberId(joined.memberId())
+                        .setGenerationId(joined.generationId());
+                assertThat(world.await(kafka.call(address, sync, 1, SyncGroupResponseData.class))
+                                .errorCode())
+                        .isZero();
                 return;
             }
         }

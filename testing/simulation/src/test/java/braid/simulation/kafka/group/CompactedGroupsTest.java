@@ -1,6 +1,5 @@
 package braid.simulation.kafka.group;
 
-import braid.simulation.ForcedRecovery;
 import static braid.model.CompactionRules.FOR_EVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import braid.model.TableRetention;
 import braid.model.TopicPolicy;
 import braid.protocol.KafkaProtocol;
 import braid.simulation.ExpectedToFail;
+import braid.simulation.ForcedRecovery;
 import braid.simulation.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -157,7 +157,8 @@ final class CompactedGroupsTest extends KafkaGroupStory {
         connectAsJava();
         join(PRICES);
 
-        assertThat(starts(PRICES)).allMatch(start -> start > KafkaProtocol.LEAST_JUMP && start % KafkaProtocol.SHIFT_STEP == 2);
+        assertThat(starts(PRICES))
+                .allMatch(start -> start > KafkaProtocol.LEAST_JUMP && start % KafkaProtocol.SHIFT_STEP == 2);
     }
 
     @ExpectedToFail
