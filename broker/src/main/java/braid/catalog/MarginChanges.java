@@ -16,7 +16,7 @@ public record MarginChanges(List<Change> all) {
     /** Beyond this the oldest two become one, which concerns all tables. */
     private static final int MOST = 64;
 
-    /** @param marginMillis the most that holds for a loss that began before the change */
+    /** Has the most margin that holds for a loss which began before it. */
     public record Change(int table, long atMillis, long marginMillis) {}
 
     public static MarginChanges in(Catalog catalog) {
