@@ -333,7 +333,7 @@ public final class Editor {
             if (draft.followsLoss()) {
                 lossJobs.forEach(job -> job.accept(draft));
             }
-            MarginChangeNotes.addTo(draft, catalog, context.loop().wallMicros() / 1000);
+            MarginChangeNotes.addTo(draft, catalog, context.clock().millis());
             if (draft.neededVersion() > shard.registers().version() && catalog.cluster() != 0) {
                 throw new BraidException(
                         ErrorCode.UNSUPPORTED_VERSION,
