@@ -25,14 +25,15 @@ final class KeySearch {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private final BraidClient client;
-    private final Set<Bytes> keys = new HashSet<>();
+    private final Set<Bytes> keys;
     private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
 
     /** A row of a snapshot may be a change of the history too. */
     private final Set<List<Long>> found = new HashSet<>();
 
-    private KeySearch(BraidClient client) {
+    private KeySearch(BraidClient client, Set<Bytes> keys) {
         this.client = client;
+        this.keys = keys;
     }
 
     /** How many values readers can get, and whether the whole table was searched for them. */
@@ -48,34 +49,30 @@ final class KeySearch {
 
     static Found search(BraidClient client, String name, Bytes key) {
         Table table = client.await(client.describe(name)).tables().get(0);
-        ReadOptions all = ReadOptions.feed(name).untilNow();
-        KeySearch search = new KeySearch(client);
-        boolean hasAllKeys = search.spell(name, key);
+        List<Bytes> spellings = spellingsOf(client, name, key);
+        KeySearch search = new KeySearch(client, spellings.isEmpty() ? Set.of(key) : Set.copyOf(spellings));
         List<ReadOptions> parts = table.pinned()
-                ? List.of(all.wholeFeed())
+                ? List.of(ReadOptions.feed(name).untilNow().wholeFeed())
                 : search.keys.stream()
                         .map(table::partitionOf)
                         .distinct()
-                        .map(all::partition)
+                        .map(partition -> ReadOptions.feed(name).untilNow().partition(partition))
                         .toList();
         boolean isWhole = parts.stream().allMatch(part -> search.read(part.from(Start.earliest())))
                 && (client.await(client.admin().tablesKeepingLatest(List.of(name)))
                                 .isEmpty()
                         || parts.stream().allMatch(part -> search.read(part.from(Start.snapshot()))));
-        return new Found(search.found.size(), hasAllKeys && isWhole);
+        return new Found(search.found.size(), !spellings.isEmpty() && isWhole);
     }
 
-    /** Notes the key's spellings, and returns whether those are all. A source that is starting cannot name its own. */
-    private boolean spell(String table, Bytes key) {
-        keys.add(key);
-        List<Bytes> spellings = client.call(new ListSpellings(table, key))
+    /** Returns none if they are not known, as while a source is starting. */
+    private static List<Bytes> spellingsOf(BraidClient client, String table, Bytes key) {
+        return client.call(new ListSpellings(table, key))
                 .handle((listed, refusal) -> listed != null
                         ? listed.keys()
                         : Futures.isRefusal(refusal, ErrorCode.UNSUPPORTED_VERSION) ? List.of(key) : List.<Bytes>of())
-                .completeOnTimeout(List.of(), PATIENCE.toNanos() / 2, TimeUnit.NANOSECONDS)
+                .completeOnTimeout(List.of(), PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
-        keys.addAll(spellings);
-        return !spellings.isEmpty();
     }
 
     /** Returns whether it got to the end. */

@@ -366,8 +366,13 @@ final class SourceVouchingTest extends SourceFixture {
         sql("delete from users");
         catchUp("shop");
 
-        assertThat(shell.run("erase", USERS, "{\"id\":\"17\"}", "--force").succeeded())
-                .contains("Readers could get 2 values");
+        String key = "{\"id\":\"17\"}";
+        String preview;
+        do { // The search gives up after a few seconds, and says so.
+            preview = shell.run("erase", USERS, key).succeeded();
+        } while (preview.contains("searched quickly"));
+        assertThat(preview).contains("Readers can get 2 values");
+        shell.run("erase", USERS, key, "--force").succeeded();
         assertThat(changes(USERS)).isNotEmpty().noneMatch(SourceVouchingTest::hasAdasAddress);
     }
 
