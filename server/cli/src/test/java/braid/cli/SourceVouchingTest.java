@@ -2,6 +2,7 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.Batch;
 import braid.client.Change;
@@ -120,8 +121,9 @@ final class SourceVouchingTest extends SourceFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCopyThatIsGivenUpHalfWayIsNoSnapshot(boolean isDropped) throws Exception {
+    @ValueSource(strings = {"copy again", "drop table", "declare complete"})
+    void aCopyThatIsGivenUpHalfWayIsNoSnapshot(String remedy) throws Exception {
+        boolean isDropped = !remedy.equals("declare complete");
         sql("create table stock (id int primary key)");
         add().succeeded();
         catchUp("shop");
@@ -142,7 +144,12 @@ final class SourceVouchingTest extends SourceFixture {
         }
 
         assertThatThrownBy(() -> read(USERS, Start.snapshot())).hasMessageContaining("would be incomplete: its source");
-        if (isDropped) {
+        if (remedy.equals("drop table")) {
+            sql("drop table users");
+            add().succeeded();
+            await("a snapshot", () -> catchThrowable(() -> read(USERS, Start.snapshot())) == null);
+            assertThat(read(USERS, Start.snapshot())).isEmpty();
+        } else if (isDropped) {
             add().succeeded();
             awaitEqual("users");
         } else {
@@ -349,6 +356,43 @@ final class SourceVouchingTest extends SourceFixture {
         assertThat(changes(USERS)).anyMatch(SourceVouchingTest::hasAdasAddress);
         shell.run("erase", USERS, "{\"id\": 17, \"shop\": \"1\"}", "--force").succeeded();
         assertThat(changes(USERS)).hasSize(2).noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @Test
+    void anErasureFindsTheValuesFromBeforeItsKeyWasWidened() throws Exception {
+        sql("create table users (id int primary key, email text); insert into users values (17, 'ada@example.org')");
+        add().succeeded();
+        catchUp("shop");
+        sql("alter table users alter id type bigint");
+        while (changes(USERS).stream()
+                        .filter(SourceVouchingTest::hasAdasAddress)
+                        .count()
+                < 2) {
+            catchUp("shop");
+        }
+        sql("delete from users");
+        catchUp("shop");
+
+        assertThat(shell.run("erase", USERS, "{\"id\":\"17\"}", "--force").succeeded())
+                .contains("Readers could get 2 values");
+        assertThat(changes(USERS)).isNotEmpty().noneMatch(SourceVouchingTest::hasAdasAddress);
+    }
+
+    @Test
+    void anErasureFindsARowOfATableThatTheDatabaseHasDropped() throws Exception {
+        sql("""
+                create table users (shop int, id bigint, email text, primary key (shop, id));
+                insert into users values (1, 17, 'ada@example.org'), (17, 1, 'bob@example.org')""");
+        add().succeeded();
+        catchUp("shop");
+        sql("drop table users");
+        catchUp("shop");
+
+        shell.run("erase", USERS, "{\"id\": 17, \"shop\": \"1\"}", "--force").succeeded();
+
+        assertThat(changes(USERS))
+                .noneMatch(SourceVouchingTest::hasAdasAddress)
+                .anyMatch(change -> String.valueOf(change.valueText()).contains("bob@"));
     }
 
     private static boolean hasAdasAddress(Change change) {
