@@ -52,6 +52,7 @@ public interface Connector {
      * @param delivered an erased row among these is owed by no other source either
      * @param missing the erased rows that its database lacks. The last source goes on owing such a row, until it has deleted it.
      * @param excluded the ids of those that it follows no longer
+     * @param followed the ids of those that it has rows in, as from release 0.7.0
      */
     @Since(9)
     record TableNotes(
@@ -59,21 +60,21 @@ public interface Connector {
             List<Integer> unfilled,
             List<OwedRows> delivered,
             List<OwedRows> missing,
-            List<Integer> excluded) {
-        public static TableNotes ofProgress(int table) {
-            return new TableNotes(List.of(table), List.of(), List.of(), List.of(), List.of());
+            List<Integer> excluded, List<Integer> followed) {
+        public static TableNotes ofStart(int progress, List<Integer> followed) {
+            return new TableNotes(List.of(progress), List.of(), List.of(), List.of(), List.of(), followed);
         }
 
         public static TableNotes ofUnfilled(int table) {
-            return new TableNotes(List.of(), List.of(table), List.of(), List.of(), List.of());
+            return new TableNotes(List.of(), List.of(table), List.of(), List.of(), List.of(), List.of());
         }
 
         public static TableNotes ofPaid(List<OwedRows> delivered, List<OwedRows> missing) {
-            return new TableNotes(List.of(), List.of(), delivered, missing, List.of());
+            return new TableNotes(List.of(), List.of(), delivered, missing, List.of(), List.of());
         }
 
         public static TableNotes ofExcluded(int table) {
-            return new TableNotes(List.of(), List.of(), List.of(), List.of(), List.of(table));
+            return new TableNotes(List.of(), List.of(), List.of(), List.of(), List.of(table), List.of());
         }
     }
 
@@ -85,7 +86,7 @@ public interface Connector {
         CompletableFuture<Void> backfill(List<String> tables);
 
         /** Returns the keys that it may have given the row which a key names, in a table of Braid's. {@code BUSY} while it is starting. */
-        List<Bytes> spellingsOf(String table, Bytes key);
+        List<Bytes> spellingsOf(String table, Bytes key, boolean isSourced);
 
         void stop();
     }

@@ -1,5 +1,6 @@
 package braid.source;
 
+import braid.catalog.SourcedTable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -128,7 +129,7 @@ public final class SourceRuns {
             @Override
             public CompletableFuture<Boolean> owesAlone(OwedRows row) {
                 return CompletableFuture.supplyAsync(
-                        () -> row.ofAllSources(context.catalog()).equals(List.of(row)), context.loop());
+                        () -> SourcedTable.isMarked(row.table(), context.catalog()) && row.ofAllSources(context.catalog()).equals(List.of(row)), context.loop());
             }
         });
     }
@@ -145,7 +146,7 @@ public final class SourceRuns {
         if (own == null || own.revision != ask.revision()) {
             throw new BraidException(ErrorCode.BUSY, "Source '" + ask.name() + "' is starting.", 100);
         }
-        return new Spellings(own.run.spellingsOf(ask.table(), ask.key()));
+        return new Spellings(own.run.spellingsOf(ask.table(), ask.key(), ask.isSourced()));
     }
 
     private SourceProgress progressOf(AskRun ask) {

@@ -1,5 +1,6 @@
 package braid.source;
 
+import braid.catalog.SourcedTable;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
@@ -78,7 +79,7 @@ public final class SourceTables {
     }
 
     private CompletableFuture<Spellings> spell(Source source, Feed table, Bytes key) {
-        SpellKey ask = new SpellKey(source.name(), source.revision(), table.name(), key);
+        SpellKey ask = new SpellKey(source.name(), source.revision(), table.name(), key, SourcedTable.isMarked(table.id(), catalog));
         return Futures.within(
                         context.loop(),
                         PATIENCE_MICROS,
@@ -110,13 +111,16 @@ public final class SourceTables {
         note.notes().progress().stream()
                 .filter(table -> catalog.feed(table) != null && catalog.get(ProgressTable.KIND, table) == null)
                 .forEach(table -> draft.put(ProgressTable.KIND, table, new ProgressTable(table)));
+        Stream.concat(note.notes().followed().stream(), note.notes().unfilled().stream())
+                .filter(table -> catalog.feed(table) != null && !SourcedTable.isMarked(table, catalog))
+                .forEach(table -> draft.put(SourcedTable.KIND, table, new SourcedTable(table)));
         note.notes().delivered().stream()
                 .filter(rows -> rows.equals(catalog.get(OwedRows.KIND, rows.name())))
                 .flatMap(rows -> rows.isOfOneRow() ? rows.ofAllSources(catalog).stream() : Stream.of(rows))
                 .forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
         note.notes().missing().stream()
                 .filter(row -> row.equals(catalog.get(OwedRows.KIND, row.name())))
-                .filter(row -> row.ofAllSources(catalog).size() > 1)
+                .filter(row -> row.ofAllSources(catalog).size() > 1 || !SourcedTable.isMarked(row.table(), catalog))
                 .forEach(row -> draft.remove(OwedRows.KIND, row.name()));
         note.notes().excluded().stream()
                 .flatMap(table -> catalog.all(OwedRows.KIND, table + "/").stream())

@@ -1,5 +1,6 @@
 package braid.control.tables;
 
+import braid.catalog.SourcedTable;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
@@ -211,7 +212,7 @@ final class TableEditor {
                             GivenSettings.KIND,
                             Keeping.KIND,
                             DeletedRecords.KIND,
-                            ProgressTable.KIND)
+                            ProgressTable.KIND, SourcedTable.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
             catalog.all(OwedRows.KIND, table.id() + "/").forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
             draft.put(

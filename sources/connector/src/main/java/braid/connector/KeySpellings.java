@@ -22,9 +22,6 @@ final class KeySpellings {
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?");
 
-    /** In jsonb, a number and its text are two keys. */
-    private static final Set<Long> JSON_TYPES = Set.of(114L, 3802L);
-
     private KeySpellings() {}
 
     /** Takes the definitions that the source has of the table. */
@@ -33,9 +30,7 @@ final class KeySpellings {
                 .flatMap(table -> RowKeys.parse(table, typed).stream()
                         .flatMap(key -> withAndWithoutQuotes(
                                 key,
-                                table.key().stream()
-                                        .filter(column -> !JSON_TYPES.contains(RowKeys.typeOf(table, column)))
-                                        .toList())))
+                                table.key())))
                 .toList();
         return (defined.isEmpty() ? guessed(RowKeys.jsonOf(typed)) : defined.stream())
                 .map(Json::write)
@@ -69,12 +64,12 @@ final class KeySpellings {
 
     private static Stream<ObjectNode> withAndWithoutQuotes(ObjectNode key, List<String> columns) {
         List<String> numbers = columns.stream()
-                .filter(column -> NUMBER.matcher(key.get(column).asText()).matches())
+                .filter(column -> NUMBER.matcher(RowKeys.textOf(key.get(column))).matches())
                 .limit(MOST_NUMBERS)
                 .toList();
         Stream<ObjectNode> keys = Stream.of(key);
         for (String column : numbers) {
-            String number = key.get(column).asText();
+            String number = RowKeys.textOf(key.get(column));
             keys = keys.flatMap(each -> Stream.of(
                     each.deepCopy().put(column, number), each.deepCopy().putRawValue(column, new RawValue(number))));
         }

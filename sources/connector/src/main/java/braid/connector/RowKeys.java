@@ -1,5 +1,6 @@
 package braid.connector;
 
+import braid.postgres.CapturedChange;
 import braid.postgres.Table;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -44,7 +45,7 @@ final class RowKeys {
             } else if (SMALL_INTEGERS.contains(type)) {
                 key.put(column, new BigInteger(value.asText()));
             } else if ((type == BIGINT || STRINGS.contains(type)) && value.isValueNode()) {
-                key.put(column, value.asText());
+                key.put(column, textOf(value));
             } else {
                 key.set(column, value);
             }
@@ -67,6 +68,13 @@ final class RowKeys {
     /** The capture knows a row that it has read by the text which PostgreSQL prints. */
     private static String printed(String value, long type) {
         return TIMESTAMPS.contains(type) ? value.replace('T', ' ').replace("Z", "+00") : value;
+    }
+
+    /** PostgreSQL prints a numeric without an exponent, and no key is longer than this. */
+    static String textOf(JsonNode value) {
+        return value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) <= CapturedChange.MOST_KEY_BYTES
+                ? value.decimalValue().toPlainString()
+                : value.asText();
     }
 
     private static boolean isInteger(long type) {

@@ -1,5 +1,6 @@
 package braid.connector;
 
+import braid.postgres.Table;
 import static braid.connector.PostgresConnector.configOf;
 
 import braid.client.BraidClient;
@@ -79,8 +80,9 @@ final class SourceRun implements Connector.Run {
     }
 
     @Override
-    public List<Bytes> spellingsOf(String table, Bytes key) {
-        return KeySpellings.of(key, status.tablesWrittenTo(table));
+    public List<Bytes> spellingsOf(String table, Bytes key, boolean isSourced) {
+        List<Table> followed = status.tablesWrittenTo(table);
+        return isSourced || !followed.isEmpty() ? KeySpellings.of(key, followed) : List.of();
     }
 
     @Override

@@ -66,7 +66,7 @@ final class TableSink implements ChangeSink {
     private volatile long savedLsn;
     private boolean hasBegun;
 
-    /** The cluster's version at which the catalog was told of the progress table. It may only take that after an upgrade. */
+    /** The cluster's version at which the catalog was told of the tables. It may only take that after an upgrade. */
     private int progressNotedUnder;
 
     TableSink(
@@ -209,7 +209,14 @@ final class TableSink implements ChangeSink {
     public CompletableFuture<?> save(Checkpoint checkpoint) {
         if (progressNotedUnder != clusterVersion()) {
             progressNotedUnder = clusterVersion();
-            note(TableNotes.ofProgress(progress.table().id()));
+            List<Integer> followed = Stream.concat(latest.stream(), Stream.of(checkpoint))
+                    .flatMap(Checkpoint::known)
+                    .map(this::nameOf)
+                    .distinct()
+                    .filter(table -> targets.identityOf(table) != 0)
+                    .map(this::idOf)
+                    .toList();
+            note(TableNotes.ofStart(progress.table().id(), followed));
         }
         latest = Optional.of(checkpoint);
         hasBegun = true;
