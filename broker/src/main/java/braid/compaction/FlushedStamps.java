@@ -46,7 +46,9 @@ public final class FlushedStamps {
         TableValues values = new TableValues(shard, table);
         unkept.set(table, !values.areKept(catalog));
         if (!unkept.get(table) && values.areDiscarded(catalog)) {
-            behind.put(table, Stamps.NONE); // It keeps its values anew, and the files that are still listed are about to go.
+            behind.put(
+                    table,
+                    Stamps.NONE); // It keeps its values anew, and the files that are still listed are about to go.
         } else if (!unkept.get(table) && !values.reach(Long.MAX_VALUE)) {
             behind.put(table, values.through());
         } else {
