@@ -104,7 +104,7 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
             return afterEarlierBatches(request);
         }
         long lastEpoch = held == null ? 0 : held.bid.epoch();
-        if (bid.epoch() <= lastEpoch) {
+        if (outbids(bid)) {
             return completedFuture(NameHeld.outbidBy(Math.max(lastEpoch + 1, shard.nextStamp())));
         }
         if (held == null && isHome() && shard.registers().under(CLAIMS).size() >= Limits.NAMED_WRITERS) {
@@ -364,7 +364,12 @@ public record WriterMarks(Shard shard, Catalog catalog, String name) {
                         : CompletableFuture.failedFuture(error));
     }
 
-    private boolean isHome() {
+    boolean outbids(Bid bid) {
+        Claim held = claim();
+        return held == null ? bid.epoch() == 0 : !held.bid.equals(bid) && bid.epoch() <= held.bid.epoch();
+    }
+
+    boolean isHome() {
         return homeAmong(catalog.foundingShards(), name) == shard.id();
     }
 

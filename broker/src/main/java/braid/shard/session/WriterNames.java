@@ -91,6 +91,9 @@ public final class WriterNames {
         shards.serve(ClaimName.class, (shard, claim) -> {
             WriterMarks marks = in(shard, claim.name());
             turns.requireTurn(claim.bid(), marks.unsettledBid(), claim.name());
+            if (marks.isHome()) {
+                turns.onBid(claim.bid(), claim.name(), marks.outbids(claim.bid()));
+            }
             return marks.claim(claim);
         });
         shards.serve(
