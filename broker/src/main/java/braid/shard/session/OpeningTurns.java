@@ -68,13 +68,17 @@ final class OpeningTurns {
                 contests.put(name, contest);
             }
             contest.lastLateAt = now;
-        } else if (!isOutbid && contest != null && now - contest.firstLateAt >= LONGEST_CONTEST_MICROS && now >= contest.turnEndsAt) {
+        } else if (!isOutbid
+                && contest != null
+                && now - contest.firstLateAt >= LONGEST_CONTEST_MICROS
+                && now >= contest.turnEndsAt) {
             contest.winner = bid.nonce();
             contest.turnEndsAt = now + CROWD_TURN_MICROS;
         }
     }
 
     private static BraidException taken(String name) {
-        return new BraidException(ErrorCode.BUSY, "Another program is opening the writer '" + name + "'.", RETRY_MILLIS);
+        return new BraidException(
+                ErrorCode.BUSY, "Another program is opening the writer '" + name + "'.", RETRY_MILLIS);
     }
 }

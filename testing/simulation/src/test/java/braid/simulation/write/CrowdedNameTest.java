@@ -20,7 +20,8 @@ final class CrowdedNameTest extends Story {
         start(3, 12, 20, 1);
         world.await(cluster.operator.openNamedWriter("copier"));
         network.intercept((from, to, envelope, wire) -> {
-            boolean isClaim = envelope.message().getClass().getSimpleName().equals("ClaimName"); // The class is not public.
+            boolean isClaim =
+                    envelope.message().getClass().getSimpleName().equals("ClaimName"); // The class is not public.
             wire.accept(envelope, isClaim ? world.random().nextLong(500_000) : 0);
         });
 
@@ -28,15 +29,16 @@ final class CrowdedNameTest extends Story {
             SimHost host = cluster.newHost("program");
             keepOpening(host, cluster.client(host));
         }
-await(() -> epochs.size() == PROGRAMS);
+        await(() -> epochs.size() == PROGRAMS);
 
         assertThat(epochs).doesNotHaveDuplicates();
     }
 
     private void keepOpening(SimHost host, BraidClient client) {
-        Futures.whenDone(host.loop(), client.openNamedWriter("copier"), opened -> epochs.add(opened.epoch()), refusal -> {
-            assertThat(refusal.isRetryable()).isTrue();
-            keepOpening(host, client);
-        });
+        Futures.whenDone(
+                host.loop(), client.openNamedWriter("copier"), opened -> epochs.add(opened.epoch()), refusal -> {
+                    assertThat(refusal.isRetryable()).isTrue();
+                    keepOpening(host, client);
+                });
     }
 }
