@@ -15,6 +15,7 @@ import braid.model.TableRetention;
 import braid.model.TopicPolicy;
 import braid.protocol.KafkaProtocol;
 import braid.simulation.ExpectedToFail;
+import braid.simulation.ForcedRecovery;
 import braid.simulation.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -129,6 +130,35 @@ final class CompactedGroupsTest extends KafkaGroupStory {
 
         join(PRICES);
         assertThat(errors()).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE);
+    }
+
+    @Test
+    void withoutAMarginAGroupResumesIfItCommittedWellBeforeTheLossOfAnIdleShard() {
+        startWith(new CompactionRules(FOR_EVER, FOR_EVER));
+        var admin = cluster.operator.admin();
+        world.await(admin.previewRetention(PRICES, null, 1L << 30).thenCompose(admin::changeRetention));
+        for (int partition : List.of(0, 1, 0, 1)) {
+            var sent = new SimpleRecord(0, Utils.utf8("key" + partition), Utils.utf8("value"));
+            world.await(kafka.producePlainly(SimNode.kafkaAddressOf(0), PRICES, partition, sent));
+        }
+        pass(20);
+        commit(PRICES, "", 2, 2);
+        pass(45);
+
+        List.of(node(1), node(2)).forEach(node -> node.host.kill());
+        node(0).host.kill();
+        node(0).restart();
+        pass(5);
+        world.await(ForcedRecovery.ofAll(admin));
+        List.of(node(1), node(2)).forEach(node -> node.restart());
+        awaitHealth();
+        world.await(cluster.operator.groups().resume(group));
+        pass(3);
+        connectAsJava();
+        join(PRICES);
+
+        assertThat(starts(PRICES))
+                .allMatch(start -> start > KafkaProtocol.LEAST_JUMP && start % KafkaProtocol.SHIFT_STEP == 2);
     }
 
     @ExpectedToFail
