@@ -60,7 +60,8 @@ public interface Connector {
             List<Integer> unfilled,
             List<OwedRows> delivered,
             List<OwedRows> missing,
-            List<Integer> excluded, List<Integer> followed) {
+            List<Integer> excluded,
+            List<Integer> followed) {
         public static TableNotes ofStart(int progress, List<Integer> followed) {
             return new TableNotes(List.of(progress), List.of(), List.of(), List.of(), List.of(), followed);
         }

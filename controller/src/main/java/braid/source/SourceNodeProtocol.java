@@ -43,7 +43,8 @@ public final class SourceNodeProtocol implements Vocabulary.Protocol {
     /** See {@link Connector.Run#spellingsOf}. */
     @Since(9)
     @Tag(2302)
-    record SpellKey(String name, long revision, String table, Bytes key, boolean isSourced) implements Request<Spellings> {}
+    record SpellKey(String name, long revision, String table, Bytes key, boolean isSourced)
+            implements Request<Spellings> {}
 
     @Since(9)
     @Tag(2303)

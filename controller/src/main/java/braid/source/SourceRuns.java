@@ -1,11 +1,11 @@
 package braid.source;
 
-import braid.catalog.SourcedTable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.OwedRows;
+import braid.catalog.SourcedTable;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
@@ -129,7 +129,9 @@ public final class SourceRuns {
             @Override
             public CompletableFuture<Boolean> owesAlone(OwedRows row) {
                 return CompletableFuture.supplyAsync(
-                        () -> SourcedTable.isMarked(row.table(), context.catalog()) && row.ofAllSources(context.catalog()).equals(List.of(row)), context.loop());
+                        () -> SourcedTable.isMarked(row.table(), context.catalog())
+                                && row.ofAllSources(context.catalog()).equals(List.of(row)),
+                        context.loop());
             }
         });
     }

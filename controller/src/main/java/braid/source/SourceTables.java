@@ -1,11 +1,11 @@
 package braid.source;
 
-import braid.catalog.SourcedTable;
 import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
 import braid.catalog.OwedRows;
 import braid.catalog.ProgressTable;
+import braid.catalog.SourcedTable;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -79,7 +79,8 @@ public final class SourceTables {
     }
 
     private CompletableFuture<Spellings> spell(Source source, Feed table, Bytes key) {
-        SpellKey ask = new SpellKey(source.name(), source.revision(), table.name(), key, SourcedTable.isMarked(table.id(), catalog));
+        SpellKey ask = new SpellKey(
+                source.name(), source.revision(), table.name(), key, SourcedTable.isMarked(table.id(), catalog));
         return Futures.within(
                         context.loop(),
                         PATIENCE_MICROS,

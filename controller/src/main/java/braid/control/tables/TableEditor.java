@@ -1,6 +1,5 @@
 package braid.control.tables;
 
-import braid.catalog.SourcedTable;
 import braid.catalog.CatalogCopy;
 import braid.catalog.DeletedRecords;
 import braid.catalog.DroppedTables;
@@ -10,6 +9,7 @@ import braid.catalog.Kind;
 import braid.catalog.OwedRows;
 import braid.catalog.ProgressTable;
 import braid.catalog.RetentionRules;
+import braid.catalog.SourcedTable;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
@@ -212,7 +212,8 @@ final class TableEditor {
                             GivenSettings.KIND,
                             Keeping.KIND,
                             DeletedRecords.KIND,
-                            ProgressTable.KIND, SourcedTable.KIND)
+                            ProgressTable.KIND,
+                            SourcedTable.KIND)
                     .forEach(kind -> removeRecord(draft, kind, table));
             catalog.all(OwedRows.KIND, table.id() + "/").forEach(rows -> draft.remove(OwedRows.KIND, rows.name()));
             draft.put(

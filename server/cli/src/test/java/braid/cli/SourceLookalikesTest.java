@@ -31,18 +31,23 @@ final class SourceLookalikesTest extends SourceFixture {
     @Test
     void aSmallNumericAndANumberInJsonbAreFoundWithoutQuotes() throws Exception {
         start(ClusterPlan.of(1));
-        sql("create table users (n numeric, doc jsonb, primary key (n, doc)); insert into users values (0.0000001, '17')");
+        sql(
+                "create table users (n numeric, doc jsonb, primary key (n, doc)); insert into users values (0.0000001, '17')");
         add().succeeded();
         catchUp("shop");
         sql("delete from users");
         catchUp("shop");
 
-        shell.run("erase", "shop.public.users", "{\"n\":0.0000001,\"doc\":17}", "--force").succeeded();
+        shell.run("erase", "shop.public.users", "{\"n\":0.0000001,\"doc\":17}", "--force")
+                .succeeded();
 
         assertThat(rowKeysOf(changes("shop.public.users"))).isEmpty();
     }
 
     private static List<String> rowKeysOf(List<Change> changes) {
-        return changes.stream().filter(change -> !change.isDelete()).map(Change::keyText).toList();
+        return changes.stream()
+                .filter(change -> !change.isDelete())
+                .map(Change::keyText)
+                .toList();
     }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,10 +26,8 @@ final class KeySpellings {
     /** Takes the definitions that the source has of the table. */
     static List<Bytes> of(Bytes typed, List<Table> tables) {
         List<ObjectNode> defined = tables.stream()
-                .flatMap(table -> RowKeys.parse(table, typed).stream()
-                        .flatMap(key -> withAndWithoutQuotes(
-                                key,
-                                table.key())))
+                .flatMap(table ->
+                        RowKeys.parse(table, typed).stream().flatMap(key -> withAndWithoutQuotes(key, table.key())))
                 .toList();
         return (defined.isEmpty() ? guessed(RowKeys.jsonOf(typed)) : defined.stream())
                 .map(Json::write)
@@ -64,7 +61,8 @@ final class KeySpellings {
 
     private static Stream<ObjectNode> withAndWithoutQuotes(ObjectNode key, List<String> columns) {
         List<String> numbers = columns.stream()
-                .filter(column -> NUMBER.matcher(RowKeys.textOf(key.get(column))).matches())
+                .filter(column ->
+                        NUMBER.matcher(RowKeys.textOf(key.get(column))).matches())
                 .limit(MOST_NUMBERS)
                 .toList();
         Stream<ObjectNode> keys = Stream.of(key);

@@ -1,6 +1,5 @@
 package braid.connector;
 
-import braid.postgres.Table;
 import static braid.connector.PostgresConnector.configOf;
 
 import braid.client.BraidClient;
@@ -13,6 +12,7 @@ import braid.model.Token;
 import braid.postgres.Capture;
 import braid.postgres.SourceConfig;
 import braid.postgres.SourceException;
+import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceState;
