@@ -75,7 +75,7 @@ public final class CatalogLines {
             "numbers/",
             "orders/",
             "owed-rows/",
-            "progress-table/",
+            "progress-table/", "sourced-table/",
             "purged/",
             "range/",
             "recovered/",
