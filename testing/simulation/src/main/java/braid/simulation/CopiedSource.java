@@ -70,6 +70,7 @@ final class CopiedSource {
     private final List<String> savedWhenFenced = new ArrayList<>();
 
     private @Nullable Reader reader;
+    private int firstOfTheLast = -1;
     private Table table;
     private long nextAtMicros;
     private long growsUntilMicros;
@@ -197,7 +198,6 @@ final class CopiedSource {
 
     /** Ends the source with a change of every key, whose sequence numbers vouch for all before. Those must be read. */
     void finish(BooleanSupplier isCopied, Supplier<String> state) {
-        int first = size();
         cluster.await("the source to be copied", isCopied, state);
         if (reader != null) {
             reader.close();
@@ -208,16 +208,13 @@ final class CopiedSource {
                 cluster.world.await(client.openReader(isLongWay ? options().from(Start.latest()) : options()));
         reader = last;
         last.onReady(() -> readOn(last));
-        for (int key = 0; key < KEYS; key++) {
-            for (Table each : tables) {
-                add(each, key);
-            }
-        }
+        addLastChanges();
         cluster.await("the last changes to be copied", isCopied, state);
         cluster.await(
                 "the last changes to be read",
-                () -> read.stream().filter(index -> index >= first).count() == rows.size() - first,
+                () -> read.stream().filter(index -> index >= firstOfTheLast).count() == size() - firstOfTheLast,
                 state);
+        firstOfTheLast = -1;
         cluster.await(
                 "the catalog to have a leader",
                 () -> cluster.leaderOf(Catalog.SHARD).isPresent(),
@@ -230,6 +227,15 @@ final class CopiedSource {
                 wasRolledBackUnnoticed || savedWhenFenced.isEmpty(),
                 "A fenced writer has saved something",
                 savedWhenFenced);
+    }
+
+    private void addLastChanges() {
+        firstOfTheLast = size();
+        for (int key = 0; key < KEYS; key++) {
+            for (Table each : tables) {
+                add(each, key);
+            }
+        }
     }
 
     private void add(Table to, int key) {
@@ -274,6 +280,10 @@ final class CopiedSource {
                         || why.code() == ErrorCode.CLOSED,
                 "The copy's reader failed",
                 why);
+        // A short retention may have taken the last changes too. The next reader must then get all of a new round.
+        if (why.code() == ErrorCode.CURSOR_EXPIRED && cluster.plan.trims() && firstOfTheLast >= 0) {
+            addLastChanges();
+        }
         if (why.code() != ErrorCode.CLOSED) {
             host.loop().schedule(100_000, this::openReader);
         }
