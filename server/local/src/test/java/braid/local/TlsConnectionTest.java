@@ -211,7 +211,8 @@ final class TlsConnectionTest {
 
     private static void expect(BlockingQueue<Object> heard, List<?> events) throws InterruptedException {
         for (Object event : events) {
-            assertThat(event.equals(heard.poll(30, SECONDS))).isTrue();
+            Object next = heard.poll(30, SECONDS);
+            assertThat(event.equals(next)).as("%.80s", next).isTrue(); // A whole message would fill the log.
         }
     }
 
