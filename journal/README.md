@@ -48,6 +48,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [one-frame](one-frame.md) | One message for a worker's streams |
 | [shortcuts](shortcuts.md) | Readers at the merger, or a second way round a relay |
 | [slow-hosts](slow-hosts.md) | Servers whose hosts are slow now and then |
+| [full-proxies](full-proxies.md) | Counting proxies by how full they are |
 | [moving-partitions](moving-partitions.md) | Moving partitions between logs |
 | [clients-across-moves](clients-across-moves.md) | Writers and Kafka clients across moves |
 | [tick](tick.md) | How long senders batch: wait against cores, and the floor of both |
@@ -86,6 +87,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [outsize-pages](outsize-pages.md) | Reading values of several megabytes on small heaps |
 | [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
 | [torn-or-damaged](torn-or-damaged.md) | A commit ends with a tail, so that damage never passes for a clean end |
+| [second-sync](second-sync.md) | Every commit syncs the journal's mark |
 | [retention](retention.md) | Whose retention it is, and how an older cluster adopts one |
 | [lifetimes](lifetimes.md) | A lifetime for each table |
 | [latest-values](latest-values.md) | Latest values and snapshots |
@@ -109,6 +111,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [silence](silence.md) | Noticing a silent or partly cut node |
 | [slow-nodes](slow-nodes.md) | Who judges that a node is slow, and telling overload from sickness |
 | [absent-voter](absent-voter.md) | Letting two voters restart while the third is dead, and the exhaustive model |
+| [new-readers-and-writers-in-an-outage](new-readers-and-writers-in-an-outage.md) | What new snapshots and HTTP writers still need in an outage |
 | [cut-from-a-shard](cut-from-a-shard.md) | A reader on a node that is cut from its shard |
 | [compared-logs](compared-logs.md) | Logs are compared before they are matched |
 | [asking-around](asking-around.md) | Nodes ask around after a silence |
@@ -135,6 +138,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [writers-positions](writers-positions.md) | Writers remember a position, and producers their history |
 | [renewed-ids](renewed-ids.md) | Each answer renews an HTTP writer's or worker's id |
 | [stopped-groups](stopped-groups.md) | A group that cannot rule out a loss stops |
+| [harmless-recoveries](harmless-recoveries.md) | Why a recovery that lost nothing still stops some clients |
 | [stopping-every-kind-of-group](stopping-every-kind-of-group.md) | One rule stops every kind of group |
 | [abandoned-work](abandoned-work.md) | Workers that drop out before a recovery |
 | [reads-after-a-recovery](reads-after-a-recovery.md) | Why partitions were read with no writes |
@@ -174,6 +178,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-wait](kafka-wait.md) | Where a Kafka client's wait goes |
 | [kafka-cache](kafka-cache.md) | One run of encoded batches for each partition |
 | [kafka-gaps](kafka-gaps.md) | Refused offsets, full disks, the search by time, and uneven trims |
+| [compacted-topics-after-a-loss](compacted-topics-after-a-loss.md) | Compacted topics after a loss |
 | [kafka-group-errors](kafka-group-errors.md) | Errors that a Kafka group's program really sees |
 | [kafka-key-order](kafka-key-order.md) | Back-pressure, partitioners that spread a key, and the offset in an acknowledgement |
 | [kafka-offset-sizes](kafka-offset-sizes.md) | Offsets that JavaScript can hold |
@@ -197,7 +202,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | Entry | Subject |
 | --- | --- |
 | [speed-of-a-source](speed-of-a-source.md) | The first copy, the wait and backlogs |
-| [new-tables-first-changes](new-tables-first-changes.md) | An attempt to deliver the first changes of a new table |
+| [new-tables-first-changes](new-tables-first-changes.md) | Delivering the first changes of a new table |
 | [debezium](debezium.md) | Why the first recipe lost rows, and what makes a copy equal |
 | [debezium-copy-position](debezium-copy-position.md) | Where the Debezium copy resumes, and how it takes a new snapshot |
 | [debezium-loses-no-deletes](debezium-loses-no-deletes.md) | A Debezium recipe that loses no deletes |
@@ -248,6 +253,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | Entry | Subject |
 | --- | --- |
 | [speed-after-070](speed-after-070.md) | The work on speed after 0.7.0: results, regressions and what is open |
+| [second-fixes-after-070](second-fixes-after-070.md) | The fixes at the limits, after the work on speed |
+| [limits-of-071](limits-of-071.md) | Release 0.7.1 at its limits |
 | [fixes-after-070](fixes-after-070.md) | The first fixes after 0.7.0: what was checked, regressions and what is open |
 | [account-of-the-round](account-of-the-round.md) | What became of each known bug of 0.6.0 |
 | [caveats](caveats.md) | Typed values, and a verdict on each caveat of the docs |

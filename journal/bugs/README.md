@@ -25,7 +25,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [another-tables-retention-ended-all-erasing](another-tables-retention-ended-all-erasing.md) | One table with a long retention capped the erasures of all others |
 | [anybody-could-use-a-sources-name](anybody-could-use-a-sources-name.md) | Anybody could open or drop a source's writer name |
-| [approved-stop-made-most-nodes-refuse](approved-stop-made-most-nodes-refuse.md) | An approved stop beside a cut makes most nodes refuse clients (open) |
+| [approved-stop-made-most-nodes-refuse](approved-stop-made-most-nodes-refuse.md) | An approved stop beside a cut made most nodes refuse clients |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
 | [backfill-changed-places](backfill-changed-places.md) | After a backfill, results by event time were wrong |
 | [backup-over-a-newer-folder](backup-over-a-newer-folder.md) | A backup that was copied over its folder restored nothing |
@@ -46,6 +46,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [checker-wanted-an-error-before-the-recovery](checker-wanted-an-error-before-the-recovery.md) | The checker wanted `CURSOR_UNSAFE` before the recovery |
 | [checkpoint-after-an-unnamed-rollback](checkpoint-after-an-unnamed-rollback.md) | A checkpoint vouched for changes that a rollback had taken |
 | [checkpoint-outgrew-a-frame](checkpoint-outgrew-a-frame.md) | A large checkpoint ended all nodes of its shard, again at every start |
+| [checkpoints-waited-for-a-sources-deletes](checkpoints-waited-for-a-sources-deletes.md) | A source's checkpoints waited for its deletes |
 | [checks-swallowed-by-callbacks](checks-swallowed-by-callbacks.md) | The simulation did not fail on wrong answers that a library's reader got |
 | [chooser-overtook-a-live-worker](chooser-overtook-a-live-worker.md) | A worker that chose its streams overtook a live one |
 | [client-id-broke-log-lines](client-id-broke-log-lines.md) | A Kafka client could write lines of its own into a node's log |
@@ -60,12 +61,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [commit-to-a-lost-group](commit-to-a-lost-group.md) | A commit to a group that a restore had lost got NOT_FOUND |
 | [commits-defeated-the-poll-timeout](commits-defeated-the-poll-timeout.md) | Commits from another thread defeated `pollTimeout` |
 | [committing-worker-ignored-refusals](committing-worker-ignored-refusals.md) | A worker that committed often stayed on a cut-off node, and its commits never timed out |
-| [compacted-consumer-misses-keys-after-a-loss](compacted-consumer-misses-keys-after-a-loss.md) | A consumer that is loading a compacted topic misses keys after a loss (open) |
+| [compacted-consumer-misses-keys-after-a-loss](compacted-consumer-misses-keys-after-a-loss.md) | A consumer that was loading a compacted topic missed keys after a loss |
 | [compacted-record-could-not-be-skipped](compacted-record-could-not-be-skipped.md) | A compacted record could not be skipped |
 | [compaction-accepted-by-name](compaction-accepted-by-name.md) | A user's topic could be promised compaction by its name |
 | [complete-missed-an-uncompacted-record](complete-missed-an-uncompacted-record.md) | --complete had no effect on a record without a key that was not compacted yet |
 | [complete-revived-deleted-keys](complete-revived-deleted-keys.md) | After a loss of values, --complete brought deleted keys back |
 | [complete-through-named-an-open-millisecond](complete-through-named-an-open-millisecond.md) | Changes came at a time that `complete_through` had covered |
+| [confirmations-starved](confirmations-starved.md) | A read of the present could wait for as long as writes went on |
 | [connect-lost-its-position-in-a-test](connect-lost-its-position-in-a-test.md) | A test of Debezium failed now and then |
 | [connections-took-all-files](connections-took-all-files.md) | Idle connections used up the open files |
 | [consent-covered-a-second-recovery](consent-covered-a-second-recovery.md) | One consent covered a second recovery |
@@ -95,21 +97,27 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [copy-without-rows-passed-a-migration](copy-without-rows-passed-a-migration.md) | A Debezium copy without rows took a table whose migration it had passed over |
 | [copy-wrong-for-five-more-sources](copy-wrong-for-five-more-sources.md) | The Debezium copy ran on with wrong rows in five more cases |
 | [crash-beside-stuck-disk](crash-beside-stuck-disk.md) | Beside a full or hung disk, a leader's crash stopped its shards |
+| [crowd-never-opened-a-name](crowd-never-opened-a-name.md) | Two dozen programs kept each other from opening a name |
 | [cursor-expired-with-nothing-missed](cursor-expired-with-nothing-missed.md) | A cursor expired although its stream had lost nothing |
 | [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
 | [cut-log-led-alone](cut-log-led-alone.md) | One flipped bit made the first node of a grown cluster lead alone |
 | [cut-off-coordinator-expelled-members](cut-off-coordinator-expelled-members.md) | A coordinator that had been cut off expelled a Kafka group's live members |
 | [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
 | [cut-off-node-raised-outage-alerts](cut-off-node-raised-outage-alerts.md) | One node that was cut off raised the alerts of an outage |
+| [cut-off-zone-held-new-readers](cut-off-zone-held-new-readers.md) | Each node of a cut-off zone held a call for 3 s |
 | [cut-read-behind-a-tunnel](cut-read-behind-a-tunnel.md) | A cut HTTP/1.0 read looked complete behind a tunnel |
 | [damage-passed-as-a-torn-write](damage-passed-as-a-torn-write.md) | On an only copy, damage to the journal's end passed as a torn write |
 | [damaged-journal-vouched](damaged-journal-vouched.md) | An empty disk and a damaged one elected a leader, and lost writes in silence |
 | [dead-kafka-member](dead-kafka-member.md) | A dead Kafka member blocked `group seek` and `group drop` for good |
 | [dead-newcomers-made-all-nodes-refuse](dead-newcomers-made-all-nodes-refuse.md) | Dead nodes that were still being copied to made every node refuse its clients |
+| [dead-node-holds-up-erasures](dead-node-holds-up-erasures.md) | A dead node holds up the end of every erasure (open) |
 | [dead-shard-stalled-all-producers](dead-shard-stalled-all-producers.md) | One shard without a majority stalled idempotent Kafka producers that did not use it |
 | [dead-shard-stalled-healthy-partitions](dead-shard-stalled-healthy-partitions.md) | A shard without a majority stopped Kafka consumers in their healthy partitions, and one for good |
 | [dead-writers-batch-saved-later](dead-writers-batch-saved-later.md) | A dead writer's batch was saved behind its successor's |
+| [deaf-parent-was-asked-again](deaf-parent-was-asked-again.md) | A node asked its deaf parent for the catalog again |
 | [debezium-defaults-misplaced-tables](debezium-defaults-misplaced-tables.md) | The Debezium recipe misplaced some tables' changes, and broke updates in others |
+| [debezium-invented-values-of-a-later-key](debezium-invented-values-of-a-later-key.md) | The Debezium recipe invented values for a column that later became the key |
+| [debezium-lost-the-keys-of-partitions](debezium-lost-the-keys-of-partitions.md) | Debezium's events had neither key nor old row if only the partitions had keys |
 | [debezium-migrations](debezium-migrations.md) | The Debezium recipe's copy was silently wrong after a shift of keys or a migration |
 | [debezium-nulls-and-snapshots](debezium-nulls-and-snapshots.md) | The Debezium recipe saved defaults for NULL, and kept deleted rows |
 | [debezium-read-changes-by-a-later-catalog](debezium-read-changes-by-a-later-catalog.md) | Debezium gave changes before a migration no keys, and invented values for their NULLs |
@@ -117,6 +125,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [declared-group-could-not-add-a-topic](declared-group-could-not-add-a-topic.md) | A group that was declared for one topic could not begin another |
 | [describing-a-declared-group-expelled-its-members](describing-a-declared-group-expelled-its-members.md) | Describing a declared Kafka group expelled its members |
 | [digits-of-a-locale-in-keys](digits-of-a-locale-in-keys.md) | A node with other digits made idempotent producers fail |
+| [discarded-values-vouched-for-a-trim](discarded-values-vouched-for-a-trim.md) | Values that had been given up vouched for a trim |
 | [doctor-missed-a-lost-checkpoint](doctor-missed-a-lost-checkpoint.md) | The doctor did not name a group that was stuck on a lost checkpoint |
 | [doctor-missed-an-expired-group](doctor-missed-an-expired-group.md) | The doctor called an expired group merely behind |
 | [doctor-missed-hung-disks](doctor-missed-hung-disks.md) | The doctor did not know of hung disks |
@@ -126,12 +135,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [drain-reordered-a-producer](drain-reordered-a-producer.md) | A drain reordered a plain producer's records |
 | [dropped-layout-hid-an-expiry](dropped-layout-hid-an-expiry.md) | A dropped layout hid a group's expired checkpoint |
 | [dropped-name-stayed](dropped-name-stayed.md) | The name of a dropped feed or token stayed in the catalog |
+| [dropped-source-left-half-a-copy-complete](dropped-source-left-half-a-copy-complete.md) | Dropping a source made half a copy "complete" |
+| [each-shard-learnt-the-slow-uplink](each-shard-learnt-the-slow-uplink.md) | A burst on a slow uplink saved nothing for 13 s |
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
-| [earliest-offset-moves-when-compaction-ends](earliest-offset-moves-when-compaction-ends.md) | The earliest offset moves past replaced records when a compaction ends (open) |
+| [earliest-offset-moves-when-compaction-ends](earliest-offset-moves-when-compaction-ends.md) | The earliest offset moved past replaced records when a compaction ended |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
 | [earliest-was-refused-long-after-retention](earliest-was-refused-long-after-retention.md) | Kafka's earliest was refused long after the removed changes' retention |
 | [earliest-was-silent-about-size](earliest-was-silent-about-size.md) | A read from earliest did not say that a flood had removed its changes |
+| [elections-on-long-links](elections-on-long-links.md) | On slow links, each candidate deposed the last |
 | [emptied-shard-served-an-incomplete-copy](emptied-shard-served-an-incomplete-copy.md) | A shard that was recovered empty gave an incomplete copy without an error |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
@@ -144,10 +156,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [ending-compaction-lost-young-keys](ending-compaction-lost-young-keys.md) | Going from compact to delete removed every compacted key, however young |
 | [epochs-fell-across-a-drop](epochs-fell-across-a-drop.md) | Epochs fell across a drop, once the group had had a minimum |
 | [erase-stopped-the-mirror](erase-stopped-the-mirror.md) | `braid erase` stopped `PostgresMirror` for good |
+| [erased-row-got-no-delete](erased-row-got-no-delete.md) | An erased row got no delete when its table was emptied |
+| [erased-rows-were-read-again-for-ever](erased-rows-were-read-again-for-ever.md) | Large erased rows with a time in their key were read again for ever |
 | [erased-value-stayed-in-a-draft](erased-value-stayed-in-a-draft.md) | An erased value stayed in the draft of a history file |
 | [erasure-awaited-later-deletions](erasure-awaited-later-deletions.md) | An erasure waited for the deletion of segments that never had its value |
 | [erasure-confirmed-a-key-that-never-was](erasure-confirmed-a-key-that-never-was.md) | "Erased" for a key that never existed, while the data stayed |
 | [erasure-held-up-snapshots](erasure-held-up-snapshots.md) | Any erasure held a source's snapshots up, and a mistyped key copied the table |
+| [erasure-missed-an-earlier-spelling](erasure-missed-an-earlier-spelling.md) | An erasure missed a row's values from before its key was widened |
 | [erasure-removed-a-sources-live-row](erasure-removed-a-sources-live-row.md) | Erasing an anonymised customer removed her live row from a source's table |
 | [erasure-starved-while-shards-moved](erasure-starved-while-shards-moved.md) | An erasure never ended while any shard moved every few seconds |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
@@ -157,6 +172,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [failed-kafka-write-landed-late](failed-kafka-write-landed-late.md) | A failed or dead Kafka producer's write landed over a newer value |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [failover-fed-itself](failover-fed-itself.md) | A failover fed itself |
+| [false-alarms-of-the-checker](false-alarms-of-the-checker.md) | The simulation's checker gave false alarms |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
 | [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |
 | [faults-of-the-clock-lag](faults-of-the-clock-lag.md) | A returning node's clock lag was lost, kept too long, missed, or counted needlessly |
@@ -166,10 +182,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [fetched-part-saved-twice](fetched-part-saved-twice.md) | A part that a leader had fetched from an intake was saved twice |
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
 | [final-error-was-answered-as-an-offset](final-error-was-answered-as-an-offset.md) | A final error in OffsetFetch was answered as offset 0, or as no offset |
+| [first-changes-of-a-new-table-were-left-out](first-changes-of-a-new-table-were-left-out.md) | The first changes of a new table were left out |
+| [first-changes-stalled-or-invented-a-null](first-changes-stalled-or-invented-a-null.md) | Reading a new table's first changes could stall a source, or invent a null |
 | [first-commit-passed-expired-records](first-commit-passed-expired-records.md) | A new kafka-go group's first commit passed expired records |
 | [first-commit-refused-after-a-whole-read](first-commit-refused-after-a-whole-read.md) | A new kafka-go group was stopped though it had read every record |
 | [first-joiner-took-a-group](first-joiner-took-a-group.md) | Any reader could take a group that had no owner |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
+| [first-write-stuck-to-a-cut-off-node](first-write-stuck-to-a-cut-off-node.md) | A client's first write stuck to a node that was cut off |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
 | [flink-skipped-in-an-empty-partition](flink-skipped-in-an-empty-partition.md) | A resumed Flink job skipped the expired records of a partition that had been empty |
 | [flood-evicted-a-small-table](flood-evicted-a-small-table.md) | Under a size limit, a long flood evicted a small table with many partitions |
@@ -195,8 +214,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [full-disks-stayed-full](full-disks-stayed-full.md) | Full disks stayed full, since freeing room needed room |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
 | [full-node-failed-its-probe](full-node-failed-its-probe.md) | A node at its limit of connections failed its liveness probe |
+| [full-proxies-beside-idle-nodes](full-proxies-beside-idle-nodes.md) | Proxies stayed full beside idle nodes |
 | [garbage-ended-a-node](garbage-ended-a-node.md) | A node ran out of memory while its heap was garbage |
 | [garbled-kafka-state](garbled-kafka-state.md) | A garbled record of a Kafka group was an internal error |
+| [gate-leaked-on-slow-disks](gate-leaked-on-slow-disks.md) | On slow disks, the write gate let in more than came out |
 | [given-start-lost-in-a-failover](given-start-lost-in-a-failover.md) | A failover forgot the start that a Go client was given |
 | [given-up-nodes-outran-the-news](given-up-nodes-outran-the-news.md) | Given-up nodes acknowledged writes before they heard from the survivor |
 | [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
@@ -207,6 +228,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-skipped-in-an-emptied-partition](group-skipped-in-an-emptied-partition.md) | A Kafka group skipped records in a partition that retention had emptied |
 | [group-started-behind-kept-records](group-started-behind-kept-records.md) | Under a limit of size, a new Kafka group was started behind kept records |
 | [group-went-back-and-skipped](group-went-back-and-skipped.md) | A group whose record went back skipped changes, with no error |
+| [group-went-to-a-mistyped-owner](group-went-to-a-mistyped-owner.md) | `braid group set` took a mistyped owner |
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-ended-nodes](groups-ended-nodes.md) | Groups within their limit ended nodes, and again at every restart |
 | [groups-of-a-lost-feed-were-swept](groups-of-a-lost-feed-were-swept.md) | The groups of a feed that the catalog had lost were deleted, and then skipped |
@@ -217,6 +239,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [guarded-commit-hung-in-an-outage](guarded-commit-hung-in-an-outage.md) | A guarded consumer could not commit in an outage |
 | [half-closed-read-was-cut](half-closed-read-was-cut.md) | A half-closed HTTP read was cut once its socket was full |
 | [hand-off-hid-an-expiry](hand-off-hid-an-expiry.md) | A hand-off hid a stream's expiry from an HTTP worker |
+| [handover-on-slow-disks-deposed-its-leader](handover-on-slow-disks-deposed-its-leader.md) | On slow disks, a handover left its shard without a leader for 12 s |
 | [hang-up-ended-a-node](hang-up-ended-a-node.md) | An HTTP client that hung up during its token's check ended the node |
 | [hasty-trim-expired-a-cursor](hasty-trim-expired-a-cursor.md) | A trim without its note expires a cursor that has missed nothing |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
@@ -227,6 +250,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [hidden-names-by-number](hidden-names-by-number.md) | Any token could list the names of tables and feeds that it may not see |
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
+| [http-refusal-came-late](http-refusal-came-late.md) | A 503 came after 12 to 15 s, where the manual says 10 |
 | [http-worker-dropped-a-lost-page](http-worker-dropped-a-lost-page.md) | A group went on though its HTTP worker had been given a lost page |
 | [http-worker-fenced-within-its-session](http-worker-fenced-within-its-session.md) | An HTTP worker was fenced within its session |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
@@ -302,6 +326,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [left-out-setting-lost-after-two-recoveries](left-out-setting-lost-after-two-recoveries.md) | After two recoveries, a left-out catalog was discarded with a setting that only it had |
 | [library-retry-lost-its-receipt](library-retry-lost-its-receipt.md) | A library writer was forgotten after some hundreds of large writers |
 | [librdkafka-could-not-parse-a-fetch](librdkafka-could-not-parse-a-fetch.md) | In an outage librdkafka could not parse the answer to a fetch |
+| [librdkafka-reported-no-offset](librdkafka-reported-no-offset.md) | librdkafka reported a saved batch of a pinned table without its offset |
 | [lifted-size-limit-still-removed-keys](lifted-size-limit-still-removed-keys.md) | A size limit that an operator had lifted still removed compacted records |
 | [light-writer-stopped-a-busy-table](light-writer-stopped-a-busy-table.md) | On slow disks, a light writer stopped a busy table |
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
@@ -325,7 +350,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lost-table-on-running-nodes](lost-table-on-running-nodes.md) | A lost table's changes lay on nodes that never stopped |
 | [lost-table-trimmed-unasked](lost-table-trimmed-unasked.md) | A recovery of the catalog lost a table, nothing named it, and retention deleted its changes |
 | [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
-| [made-up-cursor-raises-rolled-back](made-up-cursor-raises-rolled-back.md) | Any reader can raise `ROLLED_BACK` (open) |
+| [made-up-cursor-raises-rolled-back](made-up-cursor-raises-rolled-back.md) | Any reader could raise `ROLLED_BACK` |
 | [manuals-programs-died-at-a-503](manuals-programs-died-at-a-503.md) | The manual's HTTP programs ended at a retryable refusal |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
@@ -334,7 +359,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [message-for-another-node](message-for-another-node.md) | A node took in messages that were meant for another at its address |
 | [migration-not-noticed](migration-not-noticed.md) | The Debezium recipe's copy was wrong after a change of precision or of an enum |
 | [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
+| [mirror-deleted-inherited-rows](mirror-deleted-inherited-rows.md) | The mirror deleted the rows of a table that inherits |
 | [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
+| [mirror-ended-during-a-first-copy](mirror-ended-during-a-first-copy.md) | The mirror ended while a table's first copy ran |
 | [mirror-lost-rows-with-equal-keys](mirror-lost-rows-with-equal-keys.md) | `PostgresMirror` lost rows whose keys were equal only in SQL |
 | [mirror-saved-its-token](mirror-saved-its-token.md) | A MirrorMaker saved its token in clear |
 | [mirror-scanned-its-tables](mirror-scanned-its-tables.md) | `PostgresMirror` read its whole table for each change |
@@ -351,7 +378,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | Writers and readers waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
-| [needless-notice-in-a-charged-run](needless-notice-in-a-charged-run.md) | A reader from the earliest was told of a trim, and lacked nothing (open, not traced) |
+| [needless-notice-in-a-charged-run](needless-notice-in-a-charged-run.md) | A reader from the earliest was told of a trim, and lacked nothing |
 | [needless-outages-left](needless-outages-left.md) | Six small bugs that were reproduced and listed (open) |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
 | [neighbour-replaced-a-refusal](neighbour-replaced-a-refusal.md) | A neighbour's wrong offset replaced the refusal of a seek beyond the end |
@@ -363,6 +390,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [new-partition-ended-snapshots](new-partition-ended-snapshots.md) | Beside a suspended partition, a new one ended all snapshots of the table |
 | [new-process-was-forgotten](new-process-was-forgotten.md) | A node's new process counted before any peer had saved that it replaces the old one |
 | [new-replica-replayed-expired-values](new-replica-replayed-expired-values.md) | A new replica of a quiet shard got erased values back, and began their retention anew |
+| [new-shard-held-after-old-disks](new-shard-held-after-old-disks.md) | A move's new shard was held as restored, after old disks in turn (open, not fully traced) |
 | [new-table-had-a-lost-ones-changes](new-table-had-a-lost-ones-changes.md) | After a restore from folders of two moments, a new table served a lost one's changes |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
 | [new-type-was-taken-for-text](new-type-was-taken-for-text.md) | With a synchronous standby, a new type's values came as text |
@@ -380,6 +408,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [offsets-again-after-going-back](offsets-again-after-going-back.md) | Kafka offsets named new records after going back a release |
 | [old-address-kept-alive](old-address-kept-alive.md) | Nodes kept a moved node's old address alive between them |
 | [old-authority-kept-its-links](old-authority-kept-its-links.md) | A host of a replaced authority stayed a node |
+| [old-disk-stopped-a-recovered-cluster](old-disk-stopped-a-recovered-cluster.md) | After a power cut, one old disk kept a recovered cluster down for good |
 | [old-folder-ignored-its-callers](old-folder-ignored-its-callers.md) | A node on an old folder ignored the only nodes that could tell it the news |
 | [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
 | [old-offset-beyond-the-end](old-offset-beyond-the-end.md) | An offset that 0.3.0 stored beyond the end skipped records once the topic had grown |
@@ -403,10 +432,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
 | [other-setting-ended-a-pause-of-trims](other-setting-ended-a-pause-of-trims.md) | Setting the time before replacement deleted history |
 | [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
+| [other-settings-gave-up-changes](other-settings-gave-up-changes.md) | Changing a source's settings gave up the changes in between |
 | [overshoot-hid-rightly-dated-changes](overshoot-hid-rightly-dated-changes.md) | After the clocks were corrected too far, a start by time skipped rightly dated changes |
 | [own-cursors-skipped-new-streams](own-cursors-skipped-new-streams.md) | After a resize and a drop of its group, a copy with its own cursors skipped changes |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [page-hid-a-streams-error](page-hid-a-streams-error.md) | An HTTP worker's pages hid one stream's final error |
+| [page-reader-loses-ground](page-reader-loses-ground.md) | A reader of HTTP pages lost ground until it expired |
 | [pages-wait-in-an-outage-after-resizes](pages-wait-in-an-outage-after-resizes.md) | In an outage, an HTTP worker's full pages wait if its backlog spans resizes |
 | [past-restore-tied-kafka-reads-to-all-shards](past-restore-tied-kafka-reads-to-all-shards.md) | After any past restore, one dead shard stopped Kafka reads of healthy partitions |
 | [pattern-ended-nodes](pattern-ended-nodes.md) | A Kafka consumer's pattern ended every node |
@@ -424,6 +455,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [power-cut-hid-damage](power-cut-hid-damage.md) | After a power cut, recent damage passed for a torn write (partly open) |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
 | [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
+| [preview-took-damaged-disks-for-witnesses](preview-took-damaged-disks-for-witnesses.md) | A recovery's preview took two damaged disks for witnesses |
 | [preview-vouched-for-ended-era](preview-vouched-for-ended-era.md) | A preview ruled out a loss by two logs that had been left out |
 | [preview-vouched-for-uncopied-values](preview-vouched-for-uncopied-values.md) | A recovery lost latest values from before the time that its preview vouched for |
 | [previews-hid-other-teams-groups](previews-hid-other-teams-groups.md) | Previews said that no group was hurt when other teams' were |
@@ -448,6 +480,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
 | [receipts-and-rows-ended-nodes](receipts-and-rows-ended-nodes.md) | Short-lived writers of tiny changes ended all nodes |
 | [recipe-broke-the-sources-updates](recipe-broke-the-sources-updates.md) | The Debezium recipe made the source's own updates fail |
+| [recipe-broke-updates-with-generated-columns](recipe-broke-updates-with-generated-columns.md) | The Debezium recipe made updates fail in tables with generated columns |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [recovered-catalog-hid-kept-values](recovered-catalog-hid-kept-values.md) | After a recovery of the catalog, a table that "keeps changes" kept its values for ever |
 | [recovery-deleted-the-last-sound-files](recovery-deleted-the-last-sound-files.md) | After a forced recovery, returning nodes deleted the last sound copies of a file |
@@ -477,6 +510,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [removed-host-kept-its-power](removed-host-kept-its-power.md) | A removed node's certificate kept a node's powers |
 | [renewed-certificate-blocked-a-start](renewed-certificate-blocked-a-start.md) | One renewed certificate kept a whole cluster from starting |
 | [repair-kept-a-dropped-partition](repair-kept-a-dropped-partition.md) | An add or a repair kept the rows of a dropped partition |
+| [repair-never-ended-after-an-empty-start](repair-never-ended-after-an-empty-start.md) | A repair never ended after a shard had started empty |
 | [repeat-stopped-a-node](repeat-stopped-a-node.md) | A given-up node stopped with nothing to salvage |
 | [repeated-keys-stalled-the-kafka-port](repeated-keys-stalled-the-kafka-port.md) | One request with a repeated name held up all Kafka clients of a node for minutes |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
@@ -521,7 +555,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
 | [revoking-the-token-in-use-failed](revoking-the-token-in-use-failed.md) | Revoking the token in use worked, but failed |
-| [rival-recoveries-wait-for-each-other](rival-recoveries-wait-for-each-other.md) | Two rival recoveries can wait for each other for good (open) |
+| [rival-recoveries-wait-for-each-other](rival-recoveries-wait-for-each-other.md) | Two rival recoveries waited for each other for good |
 | [rival-writers-did-not-accept-a-loss](rival-writers-did-not-accept-a-loss.md) | The simulation's rival writers took a documented refusal for a failure |
 | [rollback-alert-missed-its-first-sample](rollback-alert-missed-its-first-sample.md) | `BraidRolledBack` stayed silent if the reader came before the first scrape |
 | [rows-read-last](rows-read-last.md) | Admitted limits that were tried in the last session (open) |
@@ -539,11 +573,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [salvage-repeated-a-retried-record](salvage-repeated-a-retried-record.md) | A salvage saved a retried record without a key twice |
 | [salvage-replaced-newer-values](salvage-replaced-newer-values.md) | A salvage saved old values over newer ones, and after 0.3.0 repeated kept changes |
 | [salvage-rule-lost-an-earlier-recovery](salvage-rule-lost-an-earlier-recovery.md) | The rule for a salvage lost the writes of an earlier recovery |
+| [salvage-skipped-an-erased-keys-delete](salvage-skipped-an-erased-keys-delete.md) | A salvage skipped the lost delete of an erased key |
 | [salvage-took-older-changes-for-newer](salvage-took-older-changes-for-newer.md) | A salvage took older changes for newer ones |
 | [salvage-trusts-an-old-comparison](salvage-trusts-an-old-comparison.md) | A refused node that has once stopped for a recovery is said to have nothing of a later loss |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
+| [sarama-stalled-after-a-refused-batch](sarama-stalled-after-a-refused-batch.md) | An idempotent sarama producer stalled after a batch that did not fit the partitioner |
 | [scrub-fell-behind](scrub-fell-behind.md) | On a busy disk the scrub fell behind |
 | [search-by-time-passed-removed-records](search-by-time-passed-removed-records.md) | A search by time passed over removed records (partly open) |
+| [second-copy-of-partitions-was-quadratic](second-copy-of-partitions-was-quadratic.md) | A second copy of many partitions read the table once for each |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-leap-broke-starts-by-time](second-leap-broke-starts-by-time.md) | A second short leap of all clocks broke starts by time |
 | [second-outage-hid-new-records](second-outage-hid-new-records.md) | A Kafka group skipped new records if their shard was down at its first join and again at a later one |
@@ -570,14 +607,18 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
 | [slow-counts-outlasted-their-request](slow-counts-outlasted-their-request.md) | A group could not be shown while its shards' history was busy |
 | [slow-disks-passed-the-lead-around](slow-disks-passed-the-lead-around.md) | When all disks were slow, leaders handed over without end |
+| [slow-leader-misdated-changes](slow-leader-misdated-changes.md) | A start by time passed over what a leader with a slow clock had saved |
 | [slow-producers-stopped-pipelining](slow-producers-stopped-pipelining.md) | A few slow Kafka producers made a healthy one wait for seconds |
 | [slow-readers-held-back-a-live-one](slow-readers-held-back-a-live-one.md) | Slow readers held back a live reader of large values |
+| [slow-readers-of-large-values-held-up-live-ones](slow-readers-of-large-values-held-up-live-ones.md) | Slow HTTP readers of large values held up live ones |
 | [slow-readers-of-many-feeds](slow-readers-of-many-feeds.md) | Slow readers of many feeds ended a node |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [small-writers-filled-the-heap](small-writers-filled-the-heap.md) | Short-lived writers ended a small node with many shards |
-| [snapshot-dated-a-tick-ahead](snapshot-dated-a-tick-ahead.md) | A true snapshot can be refused as a tick too new (open) |
+| [snapshot-dated-a-tick-ahead](snapshot-dated-a-tick-ahead.md) | A true snapshot was refused as a tick too new |
+| [snapshot-did-not-wait-for-a-migrations-copy](snapshot-did-not-wait-for-a-migrations-copy.md) | A snapshot did not wait for the copy after a migration |
 | [snapshot-was-complete-during-the-first-copy](snapshot-was-complete-during-the-first-copy.md) | "The snapshot is complete" while the source was still copying the table |
 | [snapshots-kept-nearly-every-value](snapshots-kept-nearly-every-value.md) | Snapshots kept nearly every old value |
+| [snapshots-took-large-rows-unreserved](snapshots-took-large-rows-unreserved.md) | Snapshots took large rows without room for them |
 | [snapshots-waited-for-other-shards](snapshots-waited-for-other-shards.md) | A shard or a catalog without a majority stalled the snapshots of healthy streams |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [source-add-advised-a-superusers-rights](source-add-advised-a-superusers-rights.md) | Adding a source advised making its role a member of the superuser |
@@ -615,6 +656,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [static-member-fenced-without-an-id](static-member-fenced-without-an-id.md) | A static librdkafka member was fenced after an outage, with no rival |
 | [static-members-blocked-another-protocol](static-members-blocked-another-protocol.md) | Static members that had stopped kept their group from changing its protocol |
 | [static-restart-skipped](static-restart-skipped.md) | A static Kafka member that restarted skipped what had come to a topic without commits |
+| [steady-erasures-starved-snapshots](steady-erasures-starved-snapshots.md) | Steady erasures held up a source's snapshots |
 | [stored-fields-under-an-old-version](stored-fields-under-an-old-version.md) | 0.5.0 ran on the folders of 0.6.0 |
 | [stored-start-counted-as-progress](stored-start-counted-as-progress.md) | A new Kafka group at `latest` got old records |
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
@@ -639,7 +681,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
 | [tiny-changes-filled-the-heap](tiny-changes-filled-the-heap.md) | One writer's flood of tiny changes ended a node of 256 MB |
 | [told-group-taken-for-returned](told-group-taken-for-returned.md) | A lost Kafka group that had only been refused skipped once new groups were accepted |
-| [tombstone-missed-without-a-group](tombstone-missed-without-a-group.md) | A consumer without a group can miss a tombstone (open) |
+| [tombstone-missed-without-a-group](tombstone-missed-without-a-group.md) | A consumer without a group can miss a tombstone (a limit) |
 | [trial-folder-accepted](trial-folder-accepted.md) | A node with the folder of a one-node cluster served that cluster |
 | [trim-in-a-leap-hid-expired-changes](trim-in-a-leap-hid-expired-changes.md) | After a long leap of all clocks, a start by time passed over expired changes in silence |
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
@@ -648,6 +690,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trims-stayed-a-round-behind](trims-stayed-a-round-behind.md) | Trims could stay a second behind for good |
 | [truncate-held-up-other-tables](truncate-held-up-other-tables.md) | A `TRUNCATE` held up all of a source's tables |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [two-damaged-copies-passed-for-torn](two-damaged-copies-passed-for-torn.md) | Two damaged copies of a last write passed for torn ones |
 | [two-newer-folders-among-backups](two-newer-folders-among-backups.md) | Two newer folders that were named beside one backup brought back what it gave up (partly open) |
 | [two-partitioners-split-a-key](two-partitioners-split-a-key.md) | Two clients' default partitioners put a key of a pinned table in two streams |
 | [two-steps-back-misplaced-starts](two-steps-back-misplaced-starts.md) | After the clocks went back in two steps, a start by time gave too much |
@@ -666,6 +709,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
 | [vouching-was-asked-before-the-upgrade](vouching-was-asked-before-the-upgrade.md) | A table with the partitioner `any` had no snapshot during an upgrade |
 | [waiting-page-kept-its-timers](waiting-page-kept-its-timers.md) | A page that waited at hand-offs filled the heap |
+| [waiting-trims-walked-all-tables](waiting-trims-walked-all-tables.md) | Trims that waited for a flush walked all tables |
 | [way-back-deleted-a-table](way-back-deleted-a-table.md) | Going back to a left-out history deleted its table |
 | [way-back-deleted-what-it-kept](way-back-deleted-what-it-kept.md) | The manual's way back for some shards deleted the history that it was to keep |
 | [way-back-drops-a-setting](way-back-drops-a-setting.md) | The way back by `go-back` drops the settings and revocations of the side that is kept |
@@ -691,7 +735,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [write-only-token-joined-a-group](write-only-token-joined-a-group.md) | A write-only token joined its owner's live Kafka group |
 | [writer-forgotten-at-an-upgrade](writer-forgotten-at-an-upgrade.md) | After an upgrade, an HTTP writer was told of a recovery from before its time |
 | [writer-forgotten-too-soon](writer-forgotten-too-soon.md) | A retry got WRITER_FORGOTTEN after 12 other writers |
+| [writer-heard-late-after-two-restores](writer-heard-late-after-two-restores.md) | A writer heard late of its loss, after two restores had given a number twice |
 | [writers-fed-a-failover](writers-fed-a-failover.md) | Writers made a failover, or an overload, worse |
+| [writers-of-large-values-ended-nodes](writers-of-large-values-ended-nodes.md) | Writers of large values ended nodes |
 | [writers-states-filled-the-heap](writers-states-filled-the-heap.md) | Named writers' states ended small nodes, and again at each start |
 | [writes-after-a-recovery-deleted](writes-after-a-recovery-deleted.md) | Nodes that a recovery had given up took writes, and then deleted them |
 | [writes-into-another-table](writes-into-another-table.md) | After a restore, a running writer's writes were saved in another table |

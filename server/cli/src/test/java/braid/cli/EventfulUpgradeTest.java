@@ -334,13 +334,17 @@ final class EventfulUpgradeTest {
                         row -> row.get("key").asText(), row -> row.get("value").asText()));
     }
 
-    /** A change names its stream only if the catalog has answered within a second, so this asks until it has. */
+    /** A change names its stream only if the catalog has answered within a second, so this asks a few times. */
     private static Shell.Result tail(List<String> arguments) {
-        Shell.Result result;
-        do {
+        Shell.Result result = tailOnce(arguments);
+        for (int again = 0; again < 5 && lacksAStream(result); again++) {
             result = tailOnce(arguments);
-        } while (result.exitCode() == 0 && result.jsonLines().stream().anyMatch(change -> !change.has("stream")));
+        }
         return result;
+    }
+
+    private static boolean lacksAStream(Shell.Result result) {
+        return result.exitCode() == 0 && result.jsonLines().stream().anyMatch(change -> !change.has("stream"));
     }
 
     private static Shell.Result tailOnce(List<String> arguments) {
