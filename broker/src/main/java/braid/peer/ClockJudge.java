@@ -40,7 +40,7 @@ public final class ClockJudge {
      *
      * @param latest the median of the clocks, believed or not; or the highest number, if no second clock answered
      */
-    private record Comparison(long agreed, long latest, long own, long atMicros) {}
+    private record Comparison(long agreed, long latest, long own, long atMicros, boolean wasOfStrangers) {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -54,8 +54,8 @@ public final class ClockJudge {
 
     private long confirmed;
     private boolean wasBelieved;
-    private boolean hasReadALaterClock;
-    private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2);
+    private boolean hasSignOfLag;
+    private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2, false);
 
     public ClockJudge(Loop loop, Catalog catalog, Peers peers, int self) {
         this.self = self;
@@ -117,7 +117,8 @@ public final class ClockJudge {
                     lead > 0 && lead <= LEEWAY_MICROS ? median + lead : median,
                     shown.size() == 1 && catalog.nodes() > 1 ? Long.MAX_VALUE : median(shown),
                     ownReading(),
-                    loop.nowMicros());
+                    loop.nowMicros(),
+                    alive.isEmpty() && !heardAtMicros.isEmpty());
             return millis();
         });
     }
@@ -127,15 +128,15 @@ public final class ClockJudge {
         return millis - loop.nowMicros() / 1000 <= comparison.latest / 1000;
     }
 
-    /** Returns whether no neighbour answered the last comparison. */
+    /** Returns whether no neighbour answered the last comparison. With none alive, that has asked the catalog's nodes instead. */
     public boolean wasComparedAlone() {
-        return comparison.latest == Long.MAX_VALUE;
+        return comparison.latest == Long.MAX_VALUE || comparison.wasOfStrangers;
     }
 
-    /** Returns, once, whether a clock that was read at this node's start was ahead of its own. */
-    public boolean takeNewsOfALaterClock() {
-        boolean news = hasReadALaterClock;
-        hasReadALaterClock = false;
+    /** Returns, once, whether this clock has gone back, or one that was read at the node's start was ahead of it. */
+    public boolean takeSignOfLag() {
+        boolean news = hasSignOfLag;
+        hasSignOfLag = false;
         return news;
     }
 
@@ -168,6 +169,7 @@ public final class ClockJudge {
         if (heardAtMicros.isEmpty() || catalog.nodes() == 1) {
             return 0;
         }
+        hasSignOfLag |= ownReading() < confirmed - LEEWAY_MICROS;
         confirmed = Math.min(confirmed, ownReading());
         long lead = ownReading() - confirmed;
         if (lead <= LEEWAY_MICROS) {
@@ -208,7 +210,7 @@ public final class ClockJudge {
 
     private void onReading(int node, long reading) {
         readings.put(node, reading);
-        hasReadALaterClock |= !wasBelieved && reading > ownReading() + LEEWAY_MICROS;
+        hasSignOfLag |= !wasBelieved && reading > ownReading() + LEEWAY_MICROS;
         long agreed = !wasBelieved
                 ? reading
                 : heardAtMicros.keySet().stream()

@@ -21,6 +21,9 @@ final class ClockLag {
 
     private static final long WARY_MICROS = 1_000_000;
 
+    /** Only a leader renews a borrowed time. One whose renewal is this late is from an earlier spell of leading. */
+    private static final long STALE_MICROS = 2_500_000;
+
     private final NodeContext context;
     private final Loop loop;
     private final ClockJudge judge;
@@ -52,7 +55,7 @@ final class ClockLag {
     /** Returns whether the clock may have fallen behind since the last comparison, and if so begins the next. */
     boolean isUnknown() {
         long own = judge.believedReading();
-        if (hasChanged(own) || judge.takeNewsOfALaterClock()) {
+        if (hasChanged(own) || judge.takeSignOfLag()) {
             borrowed = NONE;
             isSuspect = true;
         }
@@ -71,7 +74,9 @@ final class ClockLag {
     }
 
     private boolean hasChanged(long own) {
-        return own < highest - LEEWAY_MICROS || (borrowed != NONE && leadMillis != presentLead());
+        return own < highest - LEEWAY_MICROS
+                || (borrowed != NONE
+                        && (leadMillis != presentLead() || loop.nowMicros() > compareAtMicros + STALE_MICROS));
     }
 
     private void compare() {
@@ -87,7 +92,8 @@ final class ClockLag {
         long own = judge.believedReading();
         long agreed = agreedMillis * 1000 - loop.nowMicros();
         isComparing = false;
-        borrowed = agreed - own > LEEWAY_MICROS ? agreed : NONE;
+        // Without neighbours it commits nothing, and they may disagree with the others once they are back.
+        borrowed = agreed - own > LEEWAY_MICROS && !judge.wasComparedAlone() ? agreed : NONE;
         isSuspect = false;
         compareAtMicros = loop.nowMicros() + (borrowed != NONE || judge.wasComparedAlone() ? WARY_MICROS : CALM_MICROS);
     }

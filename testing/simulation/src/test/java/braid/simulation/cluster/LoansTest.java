@@ -17,6 +17,7 @@ class LoansTest extends Story {
     private static final int SHARDS = 24;
 
     private SimNode leader;
+    private double factor = 10;
 
     @Test
     void aFullLeaderSharesItsLeadingAndMergingAndGetsThemBackWhenItHasRoom() {
@@ -56,9 +57,11 @@ class LoansTest extends Story {
     void nothingIsLentBeforeTheClusterHasBeenUpgraded() {
         firstRelease = new Versions(8, 8);
         startAndFillALeader();
-        pass(15);
+        for (int second = 0; second < 15; second++) {
+            pass(1);
+            fillTheLeader();
+        }
 
-        assertThat(leader.counter("cpu_percent")).isGreaterThanOrEqualTo(75);
         assertThat(loans()).isEmpty();
     }
 
@@ -68,12 +71,17 @@ class LoansTest extends Story {
         leader = leaderOf(SHARDS - 1);
         assertThat(ledBy(leader)).isEqualTo(SHARDS / 4);
         startLoad(i -> "key" + i);
-        for (double factor = 10; leader.counter("cpu_percent") < 80; factor *= 1.2) {
+        fillTheLeader();
+        return reader;
+    }
+
+    /** A full leader skips rounds, and so may become less full again. */
+    private void fillTheLeader() {
+        for (; leader.counter("cpu_percent") < 80; factor *= 1.2) {
             leader.host.charge(WorkPrices.USUAL, factor);
             pass(2);
             assertThat(factor).isLessThan(300);
         }
-        return reader;
     }
 
     private long ledBy(SimNode node) {

@@ -248,6 +248,23 @@ final class ShardDatesTest extends Story {
     }
 
     @Test
+    void aFollowerWhoseClockHasGoneBackDatesRightlyOnceItLeads() {
+        start(3, 1, 20, 1);
+        SimNode slow = leaderOf(0);
+        slow.host.kill();
+        pass(2);
+        slow.restart();
+        world.runUntil(() -> slow.isRunning()
+                && SimCluster.shardOn(slow, 0).replica().isTrusted()
+                && !slow.node().context().clock().isUncompared());
+        setClocks(List.of(slow), Duration.ofMinutes(-5));
+        await(() -> cluster.leaderOf(0).filter(slow::equals).isPresent());
+        pass(5);
+
+        assertThat(put(0)).isBetween(now().minusSeconds(1), now().plusSeconds(1));
+    }
+
+    @Test
     void aLeaderThatHasBorrowedItsTimeFollowsTheOtherClocksBackWithOneShift() {
         start(3, 3, 20, 1);
         setClocks(cluster.nodes, Duration.ofDays(1));
