@@ -40,7 +40,7 @@ public final class ClockJudge {
      *
      * @param latest the median of the clocks, believed or not; or the highest number, if no second clock answered
      */
-    private record Comparison(long agreed, long latest, long own, long atMicros, boolean wasOfStrangers) {}
+    private record Comparison(long agreed, long latest, long own, long atMicros) {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -55,7 +55,7 @@ public final class ClockJudge {
     private long confirmed;
     private boolean wasBelieved;
     private boolean hasSignOfLag;
-    private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2, false);
+    private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2);
 
     public ClockJudge(Loop loop, Catalog catalog, Peers peers, int self) {
         this.self = self;
@@ -117,8 +117,7 @@ public final class ClockJudge {
                     lead > 0 && lead <= LEEWAY_MICROS ? median + lead : median,
                     shown.size() == 1 && catalog.nodes() > 1 ? Long.MAX_VALUE : median(shown),
                     ownReading(),
-                    loop.nowMicros(),
-                    alive.isEmpty() && !heardAtMicros.isEmpty());
+                    loop.nowMicros());
             return millis();
         });
     }
@@ -128,9 +127,9 @@ public final class ClockJudge {
         return millis - loop.nowMicros() / 1000 <= comparison.latest / 1000;
     }
 
-    /** Returns whether no neighbour answered the last comparison. With none alive, that has asked the catalog's nodes instead. */
+    /** Returns whether no neighbour answered the last comparison. */
     public boolean wasComparedAlone() {
-        return comparison.latest == Long.MAX_VALUE || comparison.wasOfStrangers;
+        return comparison.latest == Long.MAX_VALUE;
     }
 
     /** Returns, once, whether this clock has gone back, or one that was read at the node's start was ahead of it. */
@@ -151,11 +150,15 @@ public final class ClockJudge {
 
     /** Believes the clock if all neighbours have fallen silent, and returns whether they have. */
     public boolean believeIfAlone() {
-        boolean isAlone = heardAtMicros.keySet().stream().noneMatch(this::isAlive);
+        boolean isAlone = hearsNoNeighbour();
         if (isAlone) {
             confirmed = ownReading();
         }
         return isAlone;
+    }
+
+    public boolean hearsNoNeighbour() {
+        return heardAtMicros.keySet().stream().noneMatch(this::isAlive);
     }
 
     /** Notes a node with which this one shares a shard. It is heard before it can have voted. */

@@ -80,10 +80,18 @@ final class ClockLag {
     }
 
     private void compare() {
-        if (!isComparing) {
+        if (isComparing) {
+            return;
+        }
+        highest = judge.believedReading();
+        leadMillis = presentLead();
+        if (judge.hearsNoNeighbour()) {
+            // It would ask other replica sets, with which its neighbours may disagree once they are back.
+            borrowed = NONE;
+            isSuspect = false;
+            compareAtMicros = loop.nowMicros() + WARY_MICROS;
+        } else {
             isComparing = true;
-            highest = judge.believedReading();
-            leadMillis = presentLead();
             Futures.whenDone(loop, judge.compare(), this::onCompared, loop::fail);
         }
     }
@@ -92,8 +100,7 @@ final class ClockLag {
         long own = judge.believedReading();
         long agreed = agreedMillis * 1000 - loop.nowMicros();
         isComparing = false;
-        // Without neighbours it commits nothing, and they may disagree with the others once they are back.
-        borrowed = agreed - own > LEEWAY_MICROS && !judge.wasComparedAlone() ? agreed : NONE;
+        borrowed = agreed - own > LEEWAY_MICROS ? agreed : NONE;
         isSuspect = false;
         compareAtMicros = loop.nowMicros() + (borrowed != NONE || judge.wasComparedAlone() ? WARY_MICROS : CALM_MICROS);
     }
