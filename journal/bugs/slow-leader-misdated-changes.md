@@ -11,10 +11,10 @@ Two objections had kept this from being built. Two fast clocks add nothing, sinc
 
 To move every start back by the greatest skew seen was not built. It would give too much for ever after, and the change would keep its wrong time.
 
-The first form had two holes. An independent test set a clock back before its node first led, which went unseen; `ClockJudge` now reports that. And a node kept a borrowed time while it did not lead, and took one from other replica sets while its neighbours were down, which failed a test of `KafkaStartsTest`. That time now lapses, and comes only from neighbours.
+The first form had two holes. An independent test set a clock back before its node first led, which went unseen; `ClockJudge` now reports that. And a node kept a borrowed time while it did not lead, and took one from other replica sets while its neighbours were down. That time now lapses, and comes only from neighbours.
 
 **Cost.** After a leader's clock has gone back, writes wait for one comparison: a round trip, or 1 s if a neighbour has just fallen silent. It compares each second while it is behind.
 
 **Left.** Most clocks being slow, which looks like one that is fast, and a lag of under a second.
 
-**Tests.** `ShardDatesTest.aStartByTimeGivesWhatALeaderWithASlowClockHasSavedSince` was expected to fail, and passes. Three tests of `OneWrongClockTest` need a leader whose stamps are behind, and now put it 0.95 s behind instead of five minutes.
+**Tests.** `ShardDatesTest.aStartByTimeGivesWhatALeaderWithASlowClockHasSavedSince` was expected to fail, and passes. Three tests of `OneWrongClockTest` need a leader whose stamps are behind, and now put it 0.95 s behind instead of five minutes. `KafkaStartsTest` set back only the one clock of a shard that was still running, and now sets all three.

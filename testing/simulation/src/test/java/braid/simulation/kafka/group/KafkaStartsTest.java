@@ -475,8 +475,7 @@ final class KafkaStartsTest extends KafkaGroupStory {
     void shardThatWasSilentAtTheJoinHidesNoRecordsThoughItsClocksAreBehind() {
         start(6, SHARDS, 20, 2);
         connect();
-        stallSecondPartition();
-        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
+        stallSecondPartitionAndSetItsClocksBack();
         join();
         resume();
         save(keyOfStream(1));
@@ -489,8 +488,7 @@ final class KafkaStartsTest extends KafkaGroupStory {
     void shardThatWasSilentAtTheJoinHidesNoRecordsIfItIsDownAgainWhenTheGroupAsks(boolean joinsAgain) {
         start(6, SHARDS, 20, 2);
         connect();
-        stallSecondPartition();
-        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
+        stallSecondPartitionAndSetItsClocksBack();
         join();
         resume();
         save(keyOfStream(1));
@@ -665,6 +663,13 @@ final class KafkaStartsTest extends KafkaGroupStory {
                 .map(node -> SimNode.kafkaAddressOf(node.id()))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Also those of the nodes that are down, since a leader takes the time of most. */
+    private void stallSecondPartitionAndSetItsClocksBack() {
+        List<SimNode> replicas = cluster.replicasOf(1);
+        stallSecondPartition();
+        replicas.forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
     }
 
     private void stallSecondPartition() {
