@@ -54,7 +54,7 @@ public final class ClockJudge {
 
     private long confirmed;
     private boolean wasBelieved;
-    private boolean hasReadALaterClock;
+    private boolean hasSignOfLag;
     private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2);
 
     public ClockJudge(Loop loop, Catalog catalog, Peers peers, int self) {
@@ -132,10 +132,10 @@ public final class ClockJudge {
         return comparison.latest == Long.MAX_VALUE;
     }
 
-    /** Returns, once, whether a clock that was read at this node's start was ahead of its own. */
-    public boolean takeNewsOfALaterClock() {
-        boolean news = hasReadALaterClock;
-        hasReadALaterClock = false;
+    /** Returns, once, whether this clock has gone back, or one that was read at the node's start was ahead of it. */
+    public boolean takeSignOfLag() {
+        boolean news = hasSignOfLag;
+        hasSignOfLag = false;
         return news;
     }
 
@@ -150,11 +150,15 @@ public final class ClockJudge {
 
     /** Believes the clock if all neighbours have fallen silent, and returns whether they have. */
     public boolean believeIfAlone() {
-        boolean isAlone = heardAtMicros.keySet().stream().noneMatch(this::isAlive);
+        boolean isAlone = hearsNoNeighbour();
         if (isAlone) {
             confirmed = ownReading();
         }
         return isAlone;
+    }
+
+    public boolean hearsNoNeighbour() {
+        return heardAtMicros.keySet().stream().noneMatch(this::isAlive);
     }
 
     /** Notes a node with which this one shares a shard. It is heard before it can have voted. */
@@ -168,6 +172,7 @@ public final class ClockJudge {
         if (heardAtMicros.isEmpty() || catalog.nodes() == 1) {
             return 0;
         }
+        hasSignOfLag |= ownReading() < confirmed - LEEWAY_MICROS;
         confirmed = Math.min(confirmed, ownReading());
         long lead = ownReading() - confirmed;
         if (lead <= LEEWAY_MICROS) {
@@ -208,7 +213,7 @@ public final class ClockJudge {
 
     private void onReading(int node, long reading) {
         readings.put(node, reading);
-        hasReadALaterClock |= !wasBelieved && reading > ownReading() + LEEWAY_MICROS;
+        hasSignOfLag |= !wasBelieved && reading > ownReading() + LEEWAY_MICROS;
         long agreed = !wasBelieved
                 ? reading
                 : heardAtMicros.keySet().stream()
