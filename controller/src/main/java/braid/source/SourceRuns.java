@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.OwedRows;
+import braid.catalog.SourcedTable;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
@@ -128,7 +129,9 @@ public final class SourceRuns {
             @Override
             public CompletableFuture<Boolean> owesAlone(OwedRows row) {
                 return CompletableFuture.supplyAsync(
-                        () -> row.ofAllSources(context.catalog()).equals(List.of(row)), context.loop());
+                        () -> SourcedTable.isMarked(row.table(), context.catalog())
+                                && row.ofAllSources(context.catalog()).equals(List.of(row)),
+                        context.loop());
             }
         });
     }
@@ -145,7 +148,7 @@ public final class SourceRuns {
         if (own == null || own.revision != ask.revision()) {
             throw new BraidException(ErrorCode.BUSY, "Source '" + ask.name() + "' is starting.", 100);
         }
-        return new Spellings(own.run.spellingsOf(ask.table(), ask.key()));
+        return new Spellings(own.run.spellingsOf(ask.table(), ask.key(), ask.isSourced()));
     }
 
     private SourceProgress progressOf(AskRun ask) {

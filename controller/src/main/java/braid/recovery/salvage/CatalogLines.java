@@ -76,6 +76,7 @@ public final class CatalogLines {
             "orders/",
             "owed-rows/",
             "progress-table/",
+            "sourced-table/",
             "purged/",
             "range/",
             "recovered/",

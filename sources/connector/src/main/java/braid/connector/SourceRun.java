@@ -12,6 +12,7 @@ import braid.model.Token;
 import braid.postgres.Capture;
 import braid.postgres.SourceConfig;
 import braid.postgres.SourceException;
+import braid.postgres.Table;
 import braid.protocol.SourceProtocol.SourceProgress;
 import braid.protocol.SourceProtocol.SourceSpec;
 import braid.protocol.SourceProtocol.SourceState;
@@ -79,8 +80,9 @@ final class SourceRun implements Connector.Run {
     }
 
     @Override
-    public List<Bytes> spellingsOf(String table, Bytes key) {
-        return KeySpellings.of(key, status.tablesWrittenTo(table));
+    public List<Bytes> spellingsOf(String table, Bytes key, boolean isSourced) {
+        List<Table> followed = status.tablesWrittenTo(table);
+        return isSourced || !followed.isEmpty() ? KeySpellings.of(key, followed) : List.of();
     }
 
     @Override
