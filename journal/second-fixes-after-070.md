@@ -39,4 +39,6 @@ Values of 8 MiB are bounded in each part of a node, but not in their sum.
 - The machine's load was 100 to 500 for most of the time, so no wait that was measured on it says much.
 - The narrow relay is held to 0.5 s again, and `peak-worst.json` has its narrow link for 4 s again.
 - Tests that failed once under that load, and passed afterwards without a trace of the cause: `TlsConnectionTest` (150 repeats passed), `WorkersTest`, `WideGroupTest`, `HalfCloseTest`, `StalledReadersTest`, `CompactionTest`, `WaitingTailTest`, `NativeSecurityTest`, `OutsizeValuesTest` and `AllLimitsTest`.
+- The source's model test passed 24, 16 and 32 seeds on PostgreSQL 14, 15 and 18, before its last two fixes, and 155 of 156 on earlier builds. The cost of this time's fixes of sources was not timed.
+- A second reader finds `CopiedSource.isGap` weaker than before: a needless refusal passes in runs with moves and a loss. `LateAtTheGateTest` is marginal. Nobody has read the last changes of `LoansTest` and `KafkaStartsTest`.
 - Testers agreed with the changed tests that they read. They note that `RoundsTest`'s floor fell with the second sync, and that `OutsizePage` tells live pages by the wall clock, which only chooses a queue. `CopiedSource.finish` had a second reader too. The rewritten `CompactedRestoreTest` has had none since its last change.

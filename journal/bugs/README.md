@@ -165,6 +165,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [erasure-missed-an-earlier-spelling](erasure-missed-an-earlier-spelling.md) | An erasure missed a row's values from before its key was widened |
 | [erasure-removed-a-sources-live-row](erasure-removed-a-sources-live-row.md) | Erasing an anonymised customer removed her live row from a source's table |
 | [erasure-starved-while-shards-moved](erasure-starved-while-shards-moved.md) | An erasure never ended while any shard moved every few seconds |
+| [erasure-took-keys-of-a-lookalike-table](erasure-took-keys-of-a-lookalike-table.md) | An erasure took other keys of a table that only had a source's prefix |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
 | [excluded-partitions-were-emptied](excluded-partitions-were-emptied.md) | Partitions that were excluded through a parent lost their rows |
 | [expired-kafka-go-group-hangs-in-its-commit](expired-kafka-go-group-hangs-in-its-commit.md) | A kafka-go group with an expired offset hangs in its commit after a rebalance (open) |
@@ -259,6 +260,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [idle-cursor-expired-by-a-stale-note](idle-cursor-expired-by-a-stale-note.md) | An idle cursor expired because of another table's trim |
 | [idle-founder-stopped-the-restore](idle-founder-stopped-the-restore.md) | A founder without replicas that missed an announcement stopped the others |
 | [idle-kafka-partitions-were-polled](idle-kafka-partitions-were-polled.md) | An idle Kafka consumer polled each of its partitions |
+| [idle-link-to-a-deaf-node](idle-link-to-a-deaf-node.md) | An idle link to a deaf node cost a second silence |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [idle-time-put-off-a-trim](idle-time-put-off-a-trim.md) | A kill after the first write in a long time kept it for the idle time too |
 | [idle-topic-was-read](idle-topic-was-read.md) | A Kafka consumer of an idle topic caused reads |
