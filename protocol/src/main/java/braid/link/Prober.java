@@ -104,7 +104,8 @@ final class Prober implements Liveness {
             workSinceAsked = true;
         } else if (message instanceof Strained) {
             warnedSweepsLeft = Spell.WARNING_SWEEPS;
-            check(); // Its trouble may be that it hears nobody. On an idle link, the next user would wait to find that out.
+            check(); // Its trouble may be that it hears nobody. On an idle link, the next user would wait to find that
+            // out.
         } else if (asking && message instanceof Ping ping) {
             sendsLoad = ping.loaded();
             missed |= sweepsSinceAsked >= ECHO_SWEEPS;
