@@ -25,7 +25,8 @@ The first two found no loss and no wrong answer. Nobody has tested the fixes of 
 ## Hangs that take plain use or one fault
 
 Most of the README's waits remain, and many were only analysed: a dead node that holds up erasures, trims without the catalog, a write to a truncated table, and a narrow link. A quarter of slow hosts still cost 3 to 8 s.
-Values of 8 MiB are bounded in each part of a node, but not in their sum.
+
+**One crash is open:** [values of 8 MiB can still fill the smallest heap](bugs/large-values-can-still-fill-the-smallest-heap.md). It failed one run of the CI, which was then run again with no fix for it.
 
 ## Costs
 
@@ -34,6 +35,7 @@ Values of 8 MiB are bounded in each part of a node, but not in their sum.
 
 ## Checks
 
+- The audit had no whole run. Its `heavy` passed once. Its `broad` failed once on the earlier code and passed four times with priority over the other work, one of them before any change, so its failure is not shown to be mended. The scripts of 0.7.0's bugs were run again only for sources and a few others.
 - Of 1,600 fresh seeds on four builds, four failed. One was the checker's fault, two were bugs that are fixed, and 1150666 (moves, charged) is open without a test.
 - The fuzzers got through one seed, whose secured half timed out. The soak lost and leaked nothing, but had no control for its slow restarts.
 - The machine's load was 100 to 500 for most of the time, so no wait that was measured on it says much.

@@ -309,6 +309,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [large-produce-request-was-hung-up-on](large-produce-request-was-hung-up-on.md) | A default sarama producer failed a third of a flood |
 | [large-rows-were-copied-too-often](large-rows-were-copied-too-often.md) | Copies of large values filled the smallest heap |
 | [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
+| [large-values-can-still-fill-the-smallest-heap](large-values-can-still-fill-the-smallest-heap.md) | Large values can still fill the smallest heap (open) |
 | [large-write-starved](large-write-starved.md) | Over a slow uplink the library sent a large write again and again |
 | [largest-write-was-closed-as-stalled](largest-write-was-closed-as-stalled.md) | A large HTTP write was hung up on as stalled |
 | [last-file-ignored-at-an-upgrade](last-file-ignored-at-an-upgrade.md) | An upgraded cluster ignored the retention in its last node's file |
